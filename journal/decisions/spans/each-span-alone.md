@@ -47,7 +47,8 @@ A node of 0.5.0 may read an export or own its group until the upgrade is finaliz
 | `HeldSpans` | Counts the spans that 0.5.0 held with a receipt. |
 | `Winners`, `Arbitrate` | Where a source's shards lie in several groups, only the arbiter knows which event 0.5.0 chose. In format 10 it logs each further span as its own winner, at 0.5.0's limit of 160 spans a second for each group. In format 11 it only answers. |
 
-The index of traces is gone, so the entries of 0.5.0 are found by time: from 5 s before a span to 60 s after it, and at most 32 entries for a span without a source. A retry beyond that counts as this release would count it at first: an inner span is doubtful if its `flags` or its export show the nesting.
+The index of traces is gone, so the entries of 0.5.0 are found by time: all whose spans end after a span's start, the nearest first. At most 1,024 entries are read, or 32 for a span without a source. If more could hold its partner, the span is doubtful.
+So is one within an outer span that had over 1,024 spans below it, since 0.5.0 marked no more. [At first such retries counted twice with no sign](../../bugs/0.6/spans/upgrade-retry-counts-twice.md).
 An owner of 0.5.0 that loads our checkpoint finds no such index either. It then reads by time, as it did for the entries of 0.4, and may doubt spans without `flags` that began before the takeover.
 
 `TraceIndex` stays. It recognises the retries of spans without a source, and does not pair.

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.cli.Magpie;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,9 +85,7 @@ class SpanUpgradeIT {
     }
 
     private String attribute(boolean named) {
-      return named
-          ? "{\"key\": \"merchant.id\", \"value\": {\"stringValue\": \"" + merchant() + "\"}}"
-          : "{}";
+      return named ? attributeOf(merchant()) : "{}";
     }
   }
 
@@ -143,6 +144,100 @@ class SpanUpgradeIT {
     }
   }
 
+  /** No span has flags, and none comes in one export with its partner after the upgrade. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 1})
+  void aPartnerThatLiesFarAwayInTheLogIsFoundOrTheSpanIsDoubtful(int spread) throws Exception {
+    assumeTrue(Files.exists(LAST_LIB), "the last release is not built");
+    long forever = Durations.FOREVER_MS;
+    ClusterSettings settings =
+        new ClusterSettings(Layout.of(1000, 256, spread), "auto", "auto", 500, forever, forever);
+    try (Rig rig = new Rig(1, settings)) {
+      run(rig, LAST);
+      long first = rig.now();
+      long nowMs = System.currentTimeMillis();
+      List<Far> cases =
+          List.of(
+              new Far(1, "long", "api-1", nowMs, 90_000),
+              new Far(2, "wide", "api-2", nowMs, 1),
+              new Far(3, "crowded", "", nowMs, 1),
+              new Far(4, "long-and-crowded", "", nowMs, 90_000));
+      for (Far far : cases) {
+        String between = far.merchant.equals("wide") ? far.namelessInnerSpans(1100) : "";
+        post(rig.node(1), List.of(far.resourceOf(far.outer() + "," + between + far.inner())));
+      }
+      Far split = new Far(5, "split", "api-3", nowMs, 20_000);
+      post(rig.node(1), List.of(split.resourceOf(split.inner())));
+      for (int export = 0; export < 120; export++) {
+        List<String> crowd = new ArrayList<>();
+        // Spans without a source are spread by their trace, so these share the cases' entries.
+        for (Far far : List.of(cases.get(2), cases.get(3))) {
+          long endMs = nowMs - far.apartMs + 200 + export;
+          int id = 10 + 2 * export;
+          String outer =
+              SPAN.formatted(far.trace, id, 9, 0, endMs - 2, endMs, attributeOf("other"));
+          String inner = SPAN.formatted(far.trace, id + 1, id, 0, endMs - 1, endMs, "{}");
+          crowd.add(far.resourceOf(outer + "," + inner));
+        }
+        post(rig.node(1), crowd);
+        if (export % 20 == 0) {
+          // The index then keeps these entries apart from the next.
+          rig.awaitPublished(rig.now());
+        }
+      }
+      rig.awaitPublished(rig.now());
+
+      run(rig, OURS);
+      for (Far far : cases) {
+        post(rig.node(1), List.of(far.resourceOf(far.inner())));
+      }
+      post(rig.node(1), List.of(split.resourceOf(split.outer())));
+      Far fresh = new Far(6, "fresh", "", System.currentTimeMillis(), 1);
+      post(rig.node(1), List.of(fresh.resourceOf(fresh.inner())));
+      long last = rig.now() + 1;
+      rig.awaitPublished(last);
+
+      Map<String, String> sureAndAll = new HashMap<>();
+      for (String name : "long wide crowded long-and-crowded split fresh".split(" ", -1)) {
+        String path = "/v1/query?from=%d&to=%d&merchant=%s".formatted(first, last, name);
+        JsonNode answer = Json.MAPPER.readTree(rig.node(1).api().send("GET", path, null));
+        int events = answer.get("events").asInt();
+        sureAndAll.put(name, events - answer.path("doubtful_events").asInt() + " of " + events);
+      }
+      assertThat(sureAndAll)
+          .as("%s", sureAndAll)
+          .containsEntry("long", "1 of 1")
+          .containsEntry("fresh", "1 of 1")
+          .allSatisfy((name, counts) -> assertThat(counts).as(name).isIn("1 of 1", "1 of 2"));
+    }
+  }
+
+  /** Two nested server spans, of which the inner one ends so long before the outer one. */
+  private record Far(int trace, String merchant, String source, long endMs, long apartMs) {
+    String outer() {
+      return SPAN.formatted(trace, 1, 9, 0, endMs - apartMs - 9, endMs, attributeOf(merchant));
+    }
+
+    String inner() {
+      return SPAN.formatted(
+          trace, 2, 1, 0, endMs - apartMs - 8, endMs - apartMs, attributeOf(merchant));
+    }
+
+    String namelessInnerSpans(int count) {
+      return IntStream.range(100, 100 + count)
+          .mapToObj(id -> SPAN.formatted(trace, id, 1, 0, endMs - 5, endMs - 4, "{}") + ",")
+          .collect(Collectors.joining());
+    }
+
+    String resourceOf(String spans) {
+      return RESOURCE.formatted(spans, "{}", source);
+    }
+  }
+
+  private static String attributeOf(String merchant) {
+    return "{\"key\": \"merchant.id\", \"value\": {\"stringValue\": \"" + merchant + "\"}}";
+  }
+
   /** Kills all nodes, and starts them with these releases. */
   private static void run(Rig rig, String... releases) throws Exception {
     for (int i = 0; i < releases.length; i++) {
@@ -185,9 +280,12 @@ class SpanUpgradeIT {
 
   private static void send(LocalNode node, List<Request> some, Function<Request, String> spans)
       throws Exception {
+    post(node, some.stream().map(request -> request.resourceOf(spans.apply(request))).toList());
+  }
+
+  private static void post(LocalNode node, List<String> resources) throws Exception {
     byte[] export =
-        some.stream()
-            .map(request -> request.resourceOf(spans.apply(request)))
+        resources.stream()
             .collect(Collectors.joining(",", "{\"resourceSpans\": [", "]}"))
             .getBytes(UTF_8);
     eventually(() -> node.api().send("POST", "/v1/traces", export));

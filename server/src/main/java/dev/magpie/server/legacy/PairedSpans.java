@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one batch against what release 0.5 has logged. That release saved nested server spans as
- * one event, with marks for the spans within it. Two rules keep such a request from counting again:
+ * one event, with marks for the spans within it. Three rules keep such a request from counting
+ * again:
  *
  * <ul>
  *   <li>A span that those marks name is a retry.
  *   <li>A span is doubtful if 0.5 has counted, without doubt, an inner span of its trace within it.
+ *   <li>It is also doubtful if those marks are incomplete, or lie in too many entries to read.
  * </ul>
  *
  * <p>With {@link HeldSpans} and {@code Winners}, it goes when no release of format 10 may run
@@ -62,6 +64,9 @@ public final class PairedSpans {
   /** How far an inner span may reach beyond its outer one. */
   public static final long SLACK_US = 100_000;
 
+  /** That release marked no more of the spans below one. */
+  private static final int MOST_MARKED_BELOW = 1024;
+
   /** The traits from bit 16 on lie above the end's microseconds. */
   private static final int MICROS_BITS = 10;
 
@@ -76,6 +81,13 @@ public final class PairedSpans {
 
     boolean liesWithin(Marked outer) {
       return startUs >= outer.startUs - SLACK_US && endUs <= outer.endUs + SLACK_US;
+    }
+
+    /** An inner span ends after this one's start, and an outer one after its end. */
+    long partnersEndFromMs(boolean mayBeInner) {
+      return mayBeInner || !is(ROOT)
+          ? ((mayBeInner ? startUs : endUs) - SLACK_US) / 1000
+          : Long.MAX_VALUE;
     }
 
     /** The first stands for its own id, and the others for those below it. */
@@ -119,9 +131,27 @@ public final class PairedSpans {
           } else {
             counted.set(span.from);
           }
-        } else if (old.is(FIRST) && old.liesWithin(span)) {
+        } else if ((old.is(FIRST) && old.liesWithin(span))
+            || (span.liesWithin(old) && old.idMarks().count() > MOST_MARKED_BELOW)) {
           doubtful.set(span.from);
         }
+      }
+    }
+  }
+
+  /** No logged span that ended before this time is of one request with a span of the batch. */
+  public long partnersEndFromMs(boolean mayBeInner) {
+    return byTrace.values().stream()
+        .mapToLong(span -> span.partnersEndFromMs(mayBeInner))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** For logged spans that ended by this time, and will not be read. */
+  public void doubtFor(long toMs, boolean mayBeInner) {
+    for (Marked span : byTrace.values()) {
+      if (span.partnersEndFromMs(mayBeInner) <= toMs) {
+        doubtful.set(span.from);
       }
     }
   }

@@ -1,7 +1,6 @@
 package dev.magpie.server.group.spans;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Shorts;
 import dev.magpie.protocol.ByteSink;
@@ -38,14 +37,11 @@ final class SpanIndex {
 
   private static final int RUNS_PER_ITEM = 1024;
 
-  /** How long before a span an inner one is sought that 0.5 has counted. */
-  private static final long INNER_SOUGHT_MS = 5000;
+  /** The most entries that are read in search of what 0.5 has paired. */
+  private static final int PAIRS_SOUGHT_IN = 1024;
 
-  /** How long after a span the outer one is sought with which 0.5 has saved it. */
-  private static final long OUTER_SOUGHT_MS = 60_000;
-
-  /** The most entries that are read for those without a source, whose times say little. */
-  private static final int SHARED_ENTRIES_SOUGHT = 32;
+  /** The same for spans without a source, whose times say little. */
+  private static final int SHARED_PAIRS_SOUGHT_IN = 32;
 
   // A run's flags in a checkpoint. 0.5 does not write the last, so any of its runs may have pairs.
   private static final int HAS_INNER = 2;
@@ -166,17 +162,25 @@ final class SpanIndex {
     }
     SpanIds spans = search.spans();
     boolean shared = Fingerprint.isSharedSource(search.sourceName());
-    int entriesLeft = shared ? SHARED_ENTRIES_SOUGHT : Integer.MAX_VALUE;
-    long afterMs = spans.hasInnerMarks() ? OUTER_SOUGHT_MS : 0;
-    for (Run run : Lists.reverse(runs)) {
+    long innerFromMs = search.paired().partnersEndFromMs(true);
+    long outerFromMs = search.paired().partnersEndFromMs(false);
+    List<Run> withPartners = new ArrayList<>();
+    for (Run run : runs) {
       if (!shared && search.hasTimeIn(run.fromMs, run.toMs)) {
         run.requireIn(search, run.toMs);
-      } else if (run.mayHavePairs
-          && (run.hasInner || spans.hasInnerMarks())
-          && search.hasTimeIn(run.fromMs - afterMs, run.toMs + INNER_SOUGHT_MS)
-          && entriesLeft > 0) {
+      } else if (run.mayHavePairs && run.toMs >= (run.hasInner ? innerFromMs : outerFromMs)) {
+        withPartners.add(run);
+      }
+    }
+    // Most partners end at about the same time.
+    withPartners.sort(Comparator.comparingLong(run -> Math.abs(run.toMs - spans.earliestMs())));
+    int entriesLeft = shared ? SHARED_PAIRS_SOUGHT_IN : PAIRS_SOUGHT_IN;
+    for (Run run : withPartners) {
+      if (entriesLeft > 0) {
         run.requireIn(search, 0);
         entriesLeft -= Long.bitCount(run.entries);
+      } else {
+        search.paired().doubtFor(run.toMs, run.hasInner);
       }
     }
   }
