@@ -163,6 +163,13 @@ def after_refused_region(status, body):
     return doctor
 
 
+def needless_refusal(record):
+    """Most windows of a run are marked or have late events, so the record loses both."""
+    final, *_, refusal = with_view("rollup", lambda x: None, strict=True, status=409)(record)["reads"]
+    results = {w: json.dumps({**json.loads(body), "cut_short": False, "redated_events": 0}).encode() for w, body in record["results"].items()}
+    return {"reads": [final, {**refusal, "url": final["url"]}], "results": results, "replay": [], "faults": []}
+
+
 def hasty_result(record):
     window = next(w for w in record["results"] if export_grace_ms(record, w))
     read = with_read(record, "window", 200, record["results"][window])["reads"][-1]
@@ -246,11 +253,8 @@ DOCTORS = [
     ("history", "a percentile above the truth", with_view("series", lambda x: above(
         x["points"][-1]["regions"][0]["percentiles"][0], "value_us", "lower_us", "upper_us"), lambda x: x["points"] and x["points"][-1]["regions"])),
     ("complete-only", "a partial answer", with_view("rollup", lambda x: x.update(status="partial"), strict=True)),
-    ("complete-only", "a complete range is refused", lambda r: {
-        **with_view("rollup", lambda x: None, lambda x: x["status"] == "complete" and not x["cut_short"], strict=True, status=409)(r),
-        "results": {w: re.sub(rb'"redated_events":\d+', b'"redated_events":0', body) for w, body in r["results"].items()}}),
-    ("late-refusals", "a range with few late events is refused", lambda r: {"faults": [], "replay": [], **with_view(
-        "rollup", lambda x: None, lambda x: x["status"] == "complete" and not x["cut_short"], strict=True, status=409)(r)}),
+    ("complete-only", "a complete range is refused", needless_refusal),
+    ("late-refusals", "a range without late events is refused", needless_refusal),
     ("late-events", "too many", with_view("rollup", lambda x: above(x, "late_events"))),
     ("late-events", "none, exactly", with_view("rollup", lambda x: x.update(late_events=0, late_events_exact=True), lambda x: x["late_events"])),
     ("late-marks", "no window is listed", with_view("rollup", lambda x: x.update(cut_short=[]), lambda x: x["late_events_exact"] and listed_short(x))),
