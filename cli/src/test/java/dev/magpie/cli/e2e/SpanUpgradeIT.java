@@ -159,7 +159,7 @@ class SpanUpgradeIT {
       List<Far> cases =
           List.of(
               new Far(1, "long", "api-1", nowMs, 90_000),
-              new Far(2, "wide", "api-2", nowMs, 1),
+              new Far(2, "wide", "api-2", nowMs, 1000),
               new Far(3, "crowded", "", nowMs, 1),
               new Far(4, "long-and-crowded", "", nowMs, 90_000));
       for (Far far : cases) {
@@ -202,7 +202,8 @@ class SpanUpgradeIT {
         String path = "/v1/query?from=%d&to=%d&merchant=%s".formatted(first, last, name);
         JsonNode answer = Json.MAPPER.readTree(rig.node(1).api().send("GET", path, null));
         int events = answer.get("events").asInt();
-        sureAndAll.put(name, events - answer.path("doubtful_events").asInt() + " of " + events);
+        int doubtful = answer.at("/regions/0/doubtful_events").asInt();
+        sureAndAll.put(name, events - doubtful + " of " + events);
       }
       assertThat(sureAndAll)
           .as("%s", sureAndAll)
