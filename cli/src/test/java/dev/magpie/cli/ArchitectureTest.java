@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** The directions in which code may depend on other code. */
 class ArchitectureTest {
-  // It reads an external BookKeeper, with the ZooKeeper of that.
   static final JavaClasses MAGPIE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-@EndToEnd(cores = 3)
+@EndToEnd
 class LogsIT {
   /** Long enough for seals, checkpoints, new segments, trims and rounds of repair. */
   private static final int QUIET_WINDOWS = 6;

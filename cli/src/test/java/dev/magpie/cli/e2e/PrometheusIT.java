@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
-@EndToEnd(cores = 3)
+@EndToEnd
 @EnabledIf("hasPrometheus")
 class PrometheusIT {
   private static final List<String> HOSTILE =

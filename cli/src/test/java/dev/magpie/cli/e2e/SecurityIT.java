@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
-@EndToEnd(cores = 3)
+@EndToEnd
 class SecurityIT {
   private static final List<String> LOOPBACK = List.of("127.0.0.1");
 

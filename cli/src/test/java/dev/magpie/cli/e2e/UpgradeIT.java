@@ -214,7 +214,7 @@ class UpgradeIT {
 
   private static void assertServesItsPast(Rig rig, Facts facts) throws Exception {
     for (Map.Entry<Long, String> result : facts.results().entrySet()) {
-      byte[] bytes = rig.readers().read(node -> node.get("/v1/windows/" + result.getKey()));
+      byte[] bytes = rig.node(1).api().get("/v1/windows/" + result.getKey());
       assertThat(new String(bytes, UTF_8)).isEqualTo(result.getValue());
     }
     Map<String, JsonNode> answers = new HashMap<>(requireNonNullElse(facts.answers(), Map.of()));

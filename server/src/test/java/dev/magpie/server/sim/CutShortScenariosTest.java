@@ -277,6 +277,23 @@ class CutShortScenariosTest {
     assertThat(results(WINDOW_MS + 3000)).singleElement().matches(WindowResult::cutShort);
   }
 
+  /** A term of the guarantees. So do the libraries of 0.5, when their buffer has overflowed. */
+  @Test
+  void aSenderThatDropsEventsWithoutAGapMarksNothingSinceItLooksIdle() {
+    addSenders(8, true);
+    Source large = new Source(world, "large", "s", 0);
+    large.retryWithin(200);
+    large.endEachWindow();
+    long fromMs = world.scheduler.nowMs() + 3 * WINDOW_MS;
+    world.scheduler.every(100, () -> large.send(world.scheduler.nowMs() < fromMs ? 20 : 0, 20));
+    world.scheduler.runFor(3 * WINDOW_MS);
+    runUntilWindowEnd(2000);
+    world.hosts.forEach(Host::crash);
+    world.scheduler.after(26_000, () -> world.hosts.forEach(world::start));
+
+    assertThat(results(5 * WINDOW_MS)).hasSize(5).noneMatch(WindowResult::cutShort);
+  }
+
   /** To the cluster it is a sender that has nothing to send. */
   @Test
   void aSenderWithoutWatermarksThatIsLateByItselfMarksNothingAndItsEventsAreRedated() {

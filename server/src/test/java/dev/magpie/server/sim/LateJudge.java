@@ -66,7 +66,7 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
   private void check(Claim claim, long known, Predicate<Model.Saved> filter, boolean withMarks) {
     Map<Long, Long> late = new HashMap<>();
     long all = 0;
-    boolean wasTrue = claim.late == 0 && claim.range.from() > known;
+    boolean wasTrue = claim.late == 0 && claim.cutShort.isEmpty() && claim.range.from() > known;
     for (long window = claim.range.from(); window <= model.latest(); window++) {
       for (Model.Saved saved : model.savedIn(window)) {
         long own = layout.windowOf(saved.event().timeMs());
@@ -82,18 +82,37 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
       scheduler.reach(Rare.LATE_EVENTS_COUNTED);
     }
     scheduler.check(
-        claim.exact ? wasTrue : claim.late <= all,
+        claim.exact ? wasTrue : claim.late <= all && (!withMarks || marksMayFit(claim, late)),
         Promise.LATE_EVENTS,
         () -> claim + " from a node that knew window " + known + ", but late are " + late);
   }
 
   private boolean marksFit(Claim claim, Map<Long, Long> late) {
+    return windowsOf(claim)
+        .allMatch(window -> lists(claim, window) == isShort(window, late.getOrDefault(window, 0L)));
+  }
+
+  /**
+   * Whatever late events an answer has missed, it keeps each result's mark and invents none. Only
+   * one that could not read the later windows at all lists its whole range.
+   */
+  private boolean marksMayFit(Claim claim, Map<Long, Long> late) {
+    return windowsOf(claim).allMatch(window -> lists(claim, window))
+        || windowsOf(claim)
+            .allMatch(
+                window ->
+                    lists(claim, window)
+                        ? isShort(window, late.getOrDefault(window, 0L))
+                        : !isShort(window, 0));
+  }
+
+  private static LongStream windowsOf(Claim claim) {
     return LongStream.rangeClosed(claim.range.from(), claim.range.to())
-        .filter(window -> claim.missing.stream().noneMatch(run -> lacks(run, window)))
-        .allMatch(
-            window ->
-                claim.cutShort.stream().anyMatch(run -> run.contains(window))
-                    == isShort(window, late.getOrDefault(window, 0L)));
+        .filter(window -> claim.missing.stream().noneMatch(run -> lacks(run, window)));
+  }
+
+  private static boolean lists(Claim claim, long window) {
+    return claim.cutShort.stream().anyMatch(run -> run.contains(window));
   }
 
   private static boolean lacks(Missing run, long window) {

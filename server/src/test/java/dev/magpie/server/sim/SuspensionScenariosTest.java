@@ -31,6 +31,8 @@ class SuspensionScenariosTest {
     world.hosts.forEach(world::start);
 
     world.scheduler.runFor(25_000);
+    // The results are still catching up, so they alone would hide a greater lead.
+    assertThat(world.clocks.leadsMs()).isNotEmpty().allMatch(ms -> ms < 60_200);
     assertThat(world.model.latest())
         .isLessThan(world.plan.layout().windowOf(world.scheduler.timeOfDayMs() + 60_000));
 

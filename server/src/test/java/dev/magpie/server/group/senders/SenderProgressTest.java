@@ -152,6 +152,80 @@ class SenderProgressTest {
     assertThat(group.memory.heapBytes()).isEqualTo(without);
   }
 
+  @Test
+  void aSessionThatHasJustSurgedWeighsWhatItHasSentOfLate() {
+    for (int i = 0; i < 3; i++) {
+      sendEvents(i, 1000, 10_000);
+      group.seal();
+    }
+    sendEvents(3, 900, 9000);
+    sendEvents(4, 3000, 9500);
+
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 3900L));
+  }
+
+  /** Otherwise it would be under 1% when a fault keeps its next burst away. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSessionKeepsTheWeightOfItsBurstThroughQuietWindows(int quietEvents) {
+    for (int i = 0; i < 4; i++) {
+      sendEvents(i, i == 0 ? 1000 : quietEvents, 10_000);
+      group.seal();
+    }
+
+    assertThat(group.unaffirmed().get("api")).isBetween(500L, 1000L);
+  }
+
+  @Test
+  void aSessionWithManyStragglersWeighsWhatItHasGrownTo() {
+    for (int i = 0; i < 6; i++) {
+      long ms = i < 3 ? 100 : 2000;
+      group.save(group.batchOf(2L * i, -20_000, -20_000 + ms / 4), 9000);
+      group.save(group.batchOf(2L * i + 1, 0, ms).withWatermark(group.timeOf(10_000)), 10_000);
+      group.seal();
+    }
+
+    assertThat(group.unaffirmed().get("api")).isGreaterThanOrEqualTo(200);
+  }
+
+  @Test
+  void aSessionThatIsCutOffAgainJustAfterItsBacklogIsUnaffirmedInEveryShortWindow() {
+    long sequence = 0;
+    long behindMs = 0;
+    for (int i = 0; i < 20; i++) {
+      if (i < 4 || i == 11) {
+        group.send(sequence++, -behindMs, 10_000);
+        behindMs = 0;
+      } else {
+        behindMs += 10_000;
+      }
+      group.faultAt(9000);
+
+      assertThat(group.unaffirmed().containsKey("api")).as("window %s", i).isEqualTo(behindMs > 0);
+      group.seal();
+    }
+  }
+
+  @Test
+  void aRefusedBatchThatAnotherNodeHasSavedMarksNothingWhileItsSessionGoesOn() {
+    BatchId refused = new BatchId("api", "s", 0);
+    long refusedMs = group.timeOf(5000);
+    for (int i = 0; i < 12; i++) {
+      group.send(i, 0, 10_000);
+      group.memory.senders().noteRefused(refused, true, 2, refusedMs);
+
+      assertThat(group.unaffirmed()).as("window %s", i).isEmpty();
+      group.seal();
+    }
+  }
+
+  /** The events lie just before the watermark. */
+  private void sendEvents(long sequence, int count, long watermarkMs) {
+    Event event = new Event(group.timeOf(watermarkMs - 1), "m", "eu", 1);
+    Batch batch = Batch.of(new BatchId("api", "s", sequence), Collections.nCopies(count, event));
+    group.save(batch.withWatermark(group.timeOf(watermarkMs)), watermarkMs);
+  }
+
   private void sendSecond(int second) {
     group.send(second, second * 1000L, (second + 1) * 1000L);
   }

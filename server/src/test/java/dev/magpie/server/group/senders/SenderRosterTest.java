@@ -8,6 +8,7 @@ import dev.magpie.protocol.Version;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is unaffirmed when no live watermark speaks for it. */
@@ -242,6 +243,43 @@ class SenderRosterTest {
 
     assertThat(group.unaffirmed()).isEqualTo(before).containsOnlyKeys("exporter", "http", "api");
     assertThat(windowsUnaffirmed(() -> {})).isEqualTo(7);
+  }
+
+  /** Its numbers are times, so none of them can show that a batch is missing. */
+  @Test
+  void aTimedSessionIsUnaffirmedAfterAFaultThoughItsLaterBatchesHaveCome() {
+    for (int i = 0; i < 50; i++) {
+      long endMs = i % 10 * 1000L + 1000;
+      BatchId id = new BatchId("api", "timed:s", group.timeOf(endMs));
+      if (i != 44) {
+        group.save(Batch.of(id, group.eventsOf(endMs - 1000, endMs)), endMs);
+      }
+      if (i % 10 == 9 && i < 49) {
+        group.seal();
+      }
+    }
+
+    group.faultAt(4500);
+
+    assertThat(group.unaffirmed().get("api")).isGreaterThanOrEqualTo(100);
+  }
+
+  /** The fault comes just as its next run is due. */
+  @ParameterizedTest
+  @CsvSource({"1, 5, false", "1, 5, true", "3, 3, false", "12, 4, false"})
+  void aJobThatHasPausedKeepsTheWeightOfItsRuns(int runs, int pauses, boolean watermarks) {
+    long sequence = 0;
+    for (int i = 0; i < 3 * (runs + pauses); i++) {
+      if (i % (runs + pauses) < runs) {
+        Batch batch = group.batchOf(sequence++, 0, 5000);
+        group.save(watermarks ? batch.withWatermark(group.timeOf(5000)) : batch, 5000);
+      }
+      group.seal();
+    }
+
+    group.faultAt(0);
+
+    assertThat(group.unaffirmed().get("api")).isGreaterThan(400);
   }
 
   /** Of the next hundred, each of which begins with this step. */
