@@ -10,7 +10,7 @@ The later commits that only rename were checked by their changed numbers and ass
 | Test | What had changed | What we did |
 |---|---|---|
 | `CutShortJudge` | A new excuse let any complete window be marked if a batch near it was unsaved at its seal. It covered senders with watermarks, whose promise has not changed. | All 75 cases pass without it. It now applies only with `-Dseed` or `-Dsalt`, since other seeds reach such marks, which the documented rule allows. |
-| `LateJudge`, `SAME_ROLLUP` | `cut_short` left the comparison of repeated rollups. If `late_events_exact` was false, nothing checked it at all. | Such an answer must keep each result's mark and invent none, unless it lists its whole range. Our first draft forgot that documented case, and failed 4 of 2,000 seeds. |
+| `LateJudge`, `SAME_ROLLUP` | `cut_short` left the comparison of repeated rollups. If `late_events_exact` was false, nothing checked it at all. | Such an answer must keep each result's mark and invent none, unless it lists its whole range or a restore has marked the window. Our drafts forgot those documented cases, and failed 4 of 2,000 seeds and one scenario. |
 | `UpgradeIT` | It read old results through any node, with retries. No promise had changed. | It asks the first node once, as before. The seven fixtures and the backup pass. |
 | `RosterTest`, `RefusedEventsTest` | The estimates went, but so did scenarios that the new rule must still meet. | Restored in `SenderProgressTest` and `SenderRosterTest`: a surge, a burst before quiet windows, stragglers, a second cut just after a backlog, a refused batch that is saved elsewhere, a timed session, and jobs that pause. With the fading of weights removed, only a restored test failed in those two classes. |
 | `CutShortScenariosTest` | Its sender that drops events now leaves a gap, so a sender that leaves none was no longer tested. | That is a test of the term now. 0.5.0 marked those windows and 0.6 does not, so users must upgrade their client libraries with the nodes. |

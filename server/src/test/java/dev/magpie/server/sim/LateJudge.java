@@ -102,7 +102,8 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
             .allMatch(
                 window ->
                     lists(claim, window)
-                        ? isShort(window, late.getOrDefault(window, 0L))
+                        ? window <= model.lastMarkedByRestore
+                            || isShort(window, late.getOrDefault(window, 0L))
                         : !isShort(window, 0));
   }
 
