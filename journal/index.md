@@ -15,6 +15,7 @@
 ## decisions/code
 
 - [A jar of their own for torture, bench and shapes](decisions/code/experiments-jar.md): in force. The packages of these three commands are in `lab/experiments`, whose jar the launcher adds only for commands that run or list them.
+- [A group's code in eight packages](decisions/code/group-packages.md): in force. The server's folders follow an event's path, a group's retries, spans and senders are three packages side by side, and a test holds the directions.
 - [The server's folders](decisions/code/layout.md): in force. Contracts apart from what fulfils them, one job to a folder, and a test for both.
 - [One quota and one warm-up](decisions/code/one-quota-one-warm-up.md): in force. The API's limiters are one `Quota` and one `WarmUp` drives all warming; limiters with other rules stay apart, and the sample window stays.
 - [Repeats outside the server](decisions/code/repeats.md): in force. Merged within a module; kept where a checker must stand apart.
@@ -227,9 +228,11 @@
 - [Every change in version 0.3.0](reviews/changes-in-0-3.md): a review. Every change, with its new fields and files.
 - [What goes wrong elsewhere](reviews/complaints-about-other-systems.md): a review. Nine kinds of fault, each with the tests that rule it out here.
 - [The last outside checks of 0.5](reviews/last-outside-checks-0-5.md): a review. Their recorded runs, what held, what was seen and not traced, and what was not tried.
+- [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.
 - [A third review of the changed tests, promises and proofs](reviews/review-of-later-tests-0-5.md): a review. Two tests had been eased, and were restored. One proof holds only for four machines.
 - [A review of the tests that 0.5 replaced](reviews/review-of-replaced-tests-0-5.md): a review. Most were. It names the others, and what was done about them.
+- [Review of the tests that 0.6 replaced](reviews/review-of-replaced-tests-0-6.md): a review. Three checks had been eased and several scenarios lost, and they are restored; five terms claimed more than is true; 0.5.0 reads the stored baseline rightly.
 - [A second reader's check of replaced tests and of the voters' proofs](reviews/review-of-tests-and-proofs-0-5.md): a review. Eight checks had been eased, and were tightened again. Several proofs leave a fix to try.
 - [Are the tests that changed with the closing rule as strict as before?](reviews/review-of-the-closing-rule-tests.md): a review. Most are, or a ruling covers them. Seven lost cases are back. The test of a longer grace is weaker, and hid that a deleted rule was needed.
 - [A fourth review of the changed tests](reviews/review-of-the-last-tests-0-5.md): a review. A few had been eased, and have their strict forms as expected failures. It lists the bugs that lack one.
@@ -917,7 +920,12 @@
 
 ## bugs/0.6/history
 
+- [A merchant's backlog hid that its own events came late](bugs/0.6/history/backlog-hides-a-merchants-late-events.md)
+- [A new window made a node fold the same range twice](bugs/0.6/history/new-window-folds-a-range-twice.md)
 - [`complete_only` accepted the time of an outage](bugs/0.6/history/outage-passes-complete-only.md)
+- [A part that was made again from the log had no late events](bugs/0.6/history/rebuilt-part-lacks-late-events.md)
+- [After a restore, too low a count of late events was called exact](bugs/0.6/history/restore-calls-late-events-exact.md)
+- [A node that was out of touch passed the time of an outage as complete](bugs/0.6/history/stale-node-passes-an-outage.md)
 - [A successor's windows passed as whole while senders moved](bugs/0.6/history/successor-windows-pass-as-whole.md)
 
 ## bugs/0.6/ingest
@@ -942,6 +950,15 @@
 - [A span that came over six minutes late was rejected](bugs/0.6/spans/late-span-rejected.md)
 - [Spans were doubtful without need, and some retries counted again](bugs/0.6/spans/needless-doubts.md)
 - [Nested spans in separate exports can count for the resource's merchant](bugs/0.6/spans/split-spans-wrong-merchant.md)
+- [After the upgrade, a part of a request that 0.5.0 had paired could count again with no sign](bugs/0.6/spans/upgrade-retry-counts-twice.md)
+
+## bugs/0.6/storage
+
+- [Rationed results with events took the last room before anything had expired](bugs/0.6/storage/results-with-events-take-last-room.md)
+
+## bugs/0.6/testing
+
+- [The torture's judge of marks did not know a sender's own faults](bugs/0.6/testing/torture-judge-ignores-held-senders.md)
 
 ## bugs/0.6/voters
 
@@ -958,6 +975,7 @@
 - [Sources that were heard only once marked a healthy cluster's windows](bugs/0.6/windows/one-off-sources-mark-windows.md)
 - [A sender that was refused, and then ends properly, marks a minute of whole windows](bugs/0.6/windows/refused-leaver-marks-minute.md)
 - [A stranded worker with a shared name was excused after a spike, or during an upgrade](bugs/0.6/windows/shared-name-excused.md)
+- [With a long grace, a short wait marked every open window](bugs/0.6/windows/short-wait-marks-open-windows.md)
 - [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/0.6/windows/unfinalized-marks-minute.md)
 
 ## bugs/open
@@ -973,7 +991,6 @@
 - [Idle logs stop while half of the storage and the voters' quorum are away](bugs/open/half-away-stops-idle-logs.md)
 - [A few heavy sources of spans could lock out the light ones](bugs/open/heavy-exporters-lock-out-light-ones.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bugs/open/hung-thread-holds-batches.md)
-- [New spans and batches are refused if they look like forgotten retries](bugs/terms/late-new-data-refused.md)
 - [After a crash of all, a log waits for a member that stays away](bugs/open/log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bugs/open/log-waits-for-non-members.md)
 - [After an outage of days, results take minutes to catch up](bugs/open/long-outage-slow-catch-up.md)
@@ -988,6 +1005,7 @@
 - [When folds become slow on every node, the logs go round once](bugs/open/slow-folds-go-round-once.md)
 - [A small node's limits add up to more than its heap](bugs/open/small-limits-exceed-heap.md)
 - [A node with a small heap refuses ranges that others answer](bugs/open/small-node-refuses-heavy-range.md)
+- [An exporter's stragglers hold windows for some seconds after a fault](bugs/open/stragglers-hold-windows-after-faults.md)
 - [A node that stood still again and again held a window for as long as that went on](bugs/open/stutter-holds-window.md)
 - [The time went back after the voters were suspended](bugs/open/time-leaps-back.md)
 - [One token's holder could stop or displace another's](bugs/open/token-displaces-others.md)
@@ -999,6 +1017,7 @@
 - [`--since now` skips oddly dated records that come while the bridge starts](bugs/terms/bridge-since-now-gap.md)
 - [One caller's `tracestate` took `certain` from the whole cluster](bugs/terms/caller-sets-sampled.md)
 - [Voters that start with fast clocks publish windows of the future](bugs/terms/fast-clocks-at-a-start.md)
+- [New spans and batches are refused if they look like forgotten retries](bugs/terms/late-new-data-refused.md)
 - [A window closed unmarked while a node held the first batches of new senders](bugs/terms/new-senders-held-unseen.md)
 - [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](bugs/terms/one-sided-delay-misdates.md)
 - [A restore silently had no summaries for the hour in which the new cluster began](bugs/terms/restore-drops-shared-hour.md)
