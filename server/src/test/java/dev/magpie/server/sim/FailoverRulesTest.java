@@ -184,7 +184,7 @@ class FailoverRulesTest {
             "false"),
         new Rule(
             "the deadline counts from the window's end, whatever the grace",
-            "Stutter.aLongerGrace",
+            "Stutter.aGraceOfFiveSeconds",
             "failover/takeover/ResultDeadline",
             "leftMs < SHORTEST_HOLD_MS",
             "true"),
