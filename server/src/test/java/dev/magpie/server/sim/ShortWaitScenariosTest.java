@@ -14,11 +14,13 @@ class ShortWaitScenariosTest {
 
   /** With the grace for exporters, three windows have ended and are still open at any time. */
   @ParameterizedTest
-  @CsvSource({"200, 0", "1600, 1"})
-  void aShortWaitMarksOnlyTheWindowThatIsAboutToClose(long afterAnEndMs, int marked) {
+  @CsvSource({"6000, 200, 0", "6000, 1600, 0", "500, 100, 1"})
+  void aShortWaitMarksOnlyAWindowThatClosesBeforeItsSendersHaveMadeUpForIt(
+      long graceMs, long afterAnEndMs, int marked) {
     Seeds.silenceNodes();
     ClusterSettings settings =
-        new ClusterSettings(new Layout(WINDOW_MS, 1, 1, 1), "auto", "auto", 6000, 14_000, 600_000);
+        new ClusterSettings(
+            new Layout(WINDOW_MS, 1, 1, 1), "auto", "auto", graceMs, 14_000, 600_000);
     Scheduler dice = new Scheduler(1, line -> {});
     Simulation world = new Simulation(dice, new Plan(1, 1, settings, Scenario.HOUR_MS));
     world.hosts.forEach(world::start);

@@ -70,6 +70,11 @@ public final class Interruptions {
     return endedMs;
   }
 
+  /** When senders that the last one merely delayed have sent what they had. */
+  long madeUpMs() {
+    return endedMs + (endedMs - beganMs) + ClosingRule.BACKLOG_GAP_MS;
+  }
+
   /** When the last one ended that may have made senders back off. */
   long lastNoticedMs() {
     return noticedMs;

@@ -158,14 +158,7 @@ public final class Shortfalls {
     List<Laggard> laggards = state.senders().laggardsAt(below - 1);
     noteFaults();
     roster.doubtBacklogs(context.graceMs());
-    // A short wait makes nobody back off, and matters only if it lasts until the windows close.
-    // A node that lately had to hold batches may still have one, though later ones have passed it.
-    long heldMs =
-        Math.max(
-            interruptions.lastMs(), rollCall.findings().troubleMs() + Interruptions.ORDINARY_MS);
-    long closingMs = Math.min(context.timeMs(), rule.dueMs(oldestOpen));
-    long mattersFromMs = Math.max(layout.endOf(oldestOpen), closingMs - Interruptions.UNNOTICED_MS);
-    if (unansweredWindow >= oldestOpen || heldMs >= mattersFromMs) {
+    if (unansweredWindow >= oldestOpen || mayStillBeDelayed(oldestOpen)) {
       roster.doubtUntil(layout.startOf(below));
     }
     waitingSinceMs = NOT_WAITING;
@@ -210,6 +203,20 @@ public final class Shortfalls {
         added,
         List.copyOf(sources.values()),
         interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)));
+  }
+
+  /**
+   * A short wait makes nobody back off, and matters only if the window closes before its senders
+   * can have made up for it. A node that lately had to hold batches may still have one, though
+   * later ones have passed it.
+   */
+  private boolean mayStillBeDelayed(long window) {
+    long nowMs = context.timeMs();
+    long endMs = layout.endOf(window);
+    long closingMs = Math.min(nowMs, rule.dueMs(window));
+    return (interruptions.lastMs() >= endMs && nowMs < interruptions.madeUpMs())
+        || rollCall.findings().troubleMs() + Interruptions.ORDINARY_MS
+            >= Math.max(endMs, closingMs - Interruptions.UNNOTICED_MS);
   }
 
   /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */
