@@ -9,7 +9,7 @@ A group that stood still for 200 ms marked every window that had ended and was s
 |---|--:|
 | after the window's end | 18 |
 | in the last second before the window was due, or later | 14 and 10; none on a quiet machine |
-| so late that the window closes within the wait's own length and 500 ms more (chosen) | RESULT |
+| so late that the window closes within the wait's own length and 500 ms more (chosen) | 0, beside the full test run |
 
 The second form was a wrong guess at the cause. A trace showed that the groups stand still at the closes themselves, when 16 groups with thousands of sources share two processors.
 The closing rule then held each window for 800 ms more, its batches all came, and it was marked all the same.
