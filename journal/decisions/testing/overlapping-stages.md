@@ -53,3 +53,14 @@ These are estimates from samples on four busy cores, and not from a whole run.
 | Deterministic tests, Error Prone and the other checks | none | They need about 150 minutes of CPU time. The end-to-end tests leave half of what they reserve. |
 
 With 1.5 minutes to install and build, that is 19 to 24 minutes. The limit is now the five cores of each end-to-end fault test, of which it uses two to three.
+
+## Whole runs
+
+| Run | Beside it | Took | End-to-end | Deterministic | Failures that the overlap or the crowd may have caused |
+|---|---|--:|--:|--:|---|
+| 1 | up to eight builds and test runs | 30:56 | 21:18 | 30:12 | `BackupSequencesTest`, and `ChurnTest` once |
+| 2 | a few small runs | 20:12 | 17:58 | 14:34 | none |
+
+`BackupSequencesTest` talks to real sockets with timeouts, and starved at idle priority. That overlap is taken back: it now runs with the tests that depend on real time.
+`ChurnTest` lost its connection to the voters in its last read, at a load of over 200. That was not traced. Alone, the deterministic stage took 6:18.
+A run takes about 450 minutes of CPU time, so 32 cores cannot finish it in under 14 minutes. The end-to-end tests are the longest path, and begin only once the last release is built, after about two minutes.

@@ -75,7 +75,7 @@ On real nodes, [no short window of 101 was unmarked](../../../docs/benchmarks/cu
 [The script](../../measurements/cut-short-on-real-nodes.py) ran once for each row. The run with watermarks and six faults, and the upgrade without watermarks, came before the change for short waits.
 The first run of six faults without watermarks came before it too. It marked all 16 short windows and 82 of 92 complete ones, among them the five before any fault. After the change it marked only the very first of those five.
 
-In the simulation, seeds 62000 to 62199 were new to both judges, and all passed. So had 61000 to 61199 with the first build.
+In the simulation, seeds 62000 to 62199 were new to both judges, and all passed. So had 61000 to 61199 with the first build, and so did 64000 to 64199 after the last change to the rule.
 
 | Senders | Short and unmarked | Short and marked | Complete and unmarked | Complete, and marked in or after a fault | Complete, and marked next to a missing batch |
 |---|--:|--:|--:|--:|--:|

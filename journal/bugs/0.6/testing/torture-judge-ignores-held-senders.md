@@ -8,3 +8,12 @@ So does a second in which a group takes no events. The run kept no record of whi
 
 The recorder now writes `HeldUp` when such a sender gets 429 or 503, or is still trying a second after it began its last saved batch. Only that excuses more marks, and the rule for short windows is unchanged.
 Excusing every repeat would have been simpler, but those senders repeat all the time, so the judge would have checked nothing.
+
+## That was the wrong guess for this failure
+
+`ReleaseIT` failed again with quick receipts: one complete window of 2,987 events was marked. One of four runs by hand did the same, and a trace named the senders that had not affirmed it.
+They were the torture's own clients with slow clocks, which date their events three hours and half a window in the past. In 0.5.0 they affirmed each window falsely. Now their watermarks stay behind, as promised,
+and at 2,000 events a second they have about 5% of the traffic. The judge usually excused that by chance, through other senders' misdated events. Since they are closed without a wait, they probably explain the first failure's empty windows too.
+
+The recorder now states how many events those senders have in a window, and the judge counts them among the untimely ones. The limit of 0.5% and the rule for short windows are unchanged.
+So below about 20,000 events a second, a torture with these senders no longer judges needless marks. The simulation and the audit still do.

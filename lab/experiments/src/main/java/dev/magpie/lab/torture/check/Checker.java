@@ -64,6 +64,8 @@ public final class Checker {
       events().add(acknowledged);
     } else if (fact instanceof Fact.HeldUp heldUp) {
       marks.add(heldUp);
+    } else if (fact instanceof Fact.SlowClocks slow) {
+      marks.add(slow);
     } else if (fact instanceof Fact.Redated redated) {
       marks.add(redated);
     } else if (fact instanceof Fact.Replayed replayed) {

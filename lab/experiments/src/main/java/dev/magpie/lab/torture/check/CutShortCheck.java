@@ -2,7 +2,9 @@ package dev.magpie.lab.torture.check;
 
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -32,6 +34,7 @@ final class CutShortCheck {
   private final Map<Long, Long> untimely = new HashMap<>();
   private final Map<Long, Fact.Shown> results = new HashMap<>();
   private final NavigableSet<Long> heldUpMs = new TreeSet<>();
+  private final List<Fact.SlowClocks> slowClocks = new ArrayList<>();
 
   CutShortCheck(Findings findings) {
     this.findings = findings;
@@ -44,6 +47,10 @@ final class CutShortCheck {
 
   void add(Fact.HeldUp heldUp) {
     heldUpMs.add(heldUp.atMs());
+  }
+
+  void add(Fact.SlowClocks slow) {
+    slowClocks.add(slow);
   }
 
   void add(Fact.Read read) {
@@ -72,8 +79,13 @@ final class CutShortCheck {
       }
       findings.checked(Promise.MARKED, 1);
       long lack = lacks.getOrDefault(window.window(), 0L);
-      boolean isWhole =
-          lack == 0 && untimely.getOrDefault(window.window(), 0L) <= WHOLE * result.events();
+      long unaffirmed =
+          untimely.getOrDefault(window.window(), 0L)
+              + slowClocks.stream()
+                  .filter(slow -> slow.atMs() <= window.shownMs())
+                  .mapToLong(Fact.SlowClocks::eventsPerWindow)
+                  .sum();
+      boolean isWhole = lack == 0 && unaffirmed <= WHOLE * result.events();
       boolean metAFault =
           timeline.faults().stream()
               .anyMatch(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Fact.Acknowledged.class),
   @JsonSubTypes.Type(Fact.Redated.class),
   @JsonSubTypes.Type(Fact.HeldUp.class),
+  @JsonSubTypes.Type(Fact.SlowClocks.class),
   @JsonSubTypes.Type(Fact.Refused.class),
   @JsonSubTypes.Type(Fact.Unanswered.class),
   @JsonSubTypes.Type(Fact.Posted.class),
@@ -57,6 +58,12 @@ public sealed interface Fact {
    * begun its last batch that was saved. The cluster must then assume that it backs off.
    */
   record HeldUp(long atMs) implements Fact {}
+
+  /**
+   * From now on, senders date so many events a window in the past on purpose. Their watermarks stay
+   * behind, so they affirm no window in time.
+   */
+  record SlowClocks(long atMs, long eventsPerWindow) implements Fact {}
 
   /** The cluster said that none of this batch is saved. */
   record Refused(long atMs, BatchId id) implements Fact {}

@@ -3,6 +3,7 @@ package dev.magpie.lab.torture.record;
 import dev.magpie.client.BatchListener;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.http.Keyring;
+import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.protocol.Layout;
@@ -18,10 +19,11 @@ final class WrongClocks {
   private static final int TICK_MS = 20;
 
   private final Map<Long, MagpieClient> byErrorMs = new TreeMap<>();
+  private final long windowMs;
   private volatile boolean stopping;
 
   WrongClocks(Layout layout, List<URI> urls, Duration batchInterval, BatchListener listener) {
-    long windowMs = layout.windowMs();
+    windowMs = layout.windowMs();
     for (long errorMs : List.of(-3 * HOUR_MS, -windowMs / 2, windowMs * 3 / 2, 3 * HOUR_MS)) {
       String source = Receipts.ODD_SOURCE + "clock" + errorMs;
       List<String> nodes = urls.stream().map(URI::toString).toList();
@@ -32,6 +34,8 @@ final class WrongClocks {
   }
 
   void start(Traffic.Generator traffic, Notebook notebook) {
+    long slow = byErrorMs.keySet().stream().filter(errorMs -> errorMs < 0).count();
+    notebook.write(new Fact.SlowClocks(notebook.nowMs(), slow * windowMs / TICK_MS));
     notebook.start(
         "wrong clocks",
         Promise.NONE_LOST,

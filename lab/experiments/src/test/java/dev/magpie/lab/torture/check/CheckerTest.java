@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test spoils an honest run in one way, and that alone must be found. */
@@ -333,6 +334,21 @@ final class CheckerTest {
   void aSenderThatWasHeldUpLongBeforeOrAfterAWindowExcusesNoMark(long afterStartMs) {
     run.cutShort = true;
     run.more.add(new Fact.HeldUp(LAYOUT.startOf(FIRST) + afterStartMs));
+    expect(Promise.MARKED, "lacks 0");
+  }
+
+  @Test
+  void sendersWithSlowClocksAndManyEventsExcuseMarks() {
+    run.cutShort = true;
+    run.more.add(new Fact.SlowClocks(LAYOUT.startOf(FIRST), 100));
+    assertThat(run.check().ok()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "600000, 100"})
+  void sendersWithSlowClocksExcuseNoMarkWithoutEventsOrBeforeTheyBegin(long afterMs, long events) {
+    run.cutShort = true;
+    run.more.add(new Fact.SlowClocks(LAYOUT.startOf(FIRST) + afterMs, events));
     expect(Promise.MARKED, "lacks 0");
   }
 
