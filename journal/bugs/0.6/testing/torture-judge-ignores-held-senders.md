@@ -17,3 +17,6 @@ and at 2,000 events a second they have about 5% of the traffic. The judge usuall
 
 The recorder now states how many events those senders have in a window, and the judge counts them among the untimely ones. The limit of 0.5% and the rule for short windows are unchanged.
 So below about 20,000 events a second, a torture with these senders no longer judges needless marks. The simulation and the audit still do.
+
+A reviewer agreed that the old judge was wrong under the new promise, and found the new one looser than it need be. It excuses the sender that is half a window slow even where the grace lets that sender affirm.
+It also does not demand the mark where the slow senders have over 2% of the events. Neither is mended yet.
