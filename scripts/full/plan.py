@@ -51,13 +51,16 @@ class Tests(Stage):
 
 TOOLS = ("tools",)
 BUILT = ("tools", "build")
+# ChurnTest has failed beside the other tests, so they wait for it.
+READY = BUILT + ("voter-churn",)
 
 STAGES: list[Stage] = [
     Command("tools", line="scripts/full/install-tools"),
-    # Two Mavens must not download into one repository at once, so these four take turns.
+    # Two Mavens must not download into one repository at once, so those that call it take turns.
     Command("build", line="scripts/full/maven build"),
     Command("last-release", ("build",), line="scripts/full/maven last-release"),
-    Command("format", ("last-release",), LOW, "scripts/full/maven format"),
+    Tests("voter-churn", BUILT, patterns=("server:*.ChurnTest",)),
+    Command("format", ("last-release", "voter-churn"), LOW, "scripts/full/maven format"),
     Command("error-prone", ("format",), LOW, "scripts/full/maven error-prone"),
     Command("models", TOOLS, LOW, "scripts/models", ("cc", "spin")),
     Command("lint-js", TOOLS, LOW, "scripts/lint-js", ("npm",)),
@@ -67,10 +70,10 @@ STAGES: list[Stage] = [
     Command("node-client", TOOLS, (), "npm test --prefix clients/node --silent -- --test-reporter=dot", ("npm",)),
     Command("python-client", TOOLS, (), "PYTHONPATH=clients/python/src python3 -B -m unittest discover -s clients/python/tests"),
     Command("audit", TOOLS, (), "python3 -B -m unittest discover -s audit -p 'test_*.py'"),
-    Tests("end-to-end", BUILT + ("last-release",), patterns=("cli:*IT",), together=True),
+    Tests("end-to-end", READY + ("last-release",), patterns=("cli:*IT",), together=True),
     Tests(
         "deterministic",
-        BUILT,
+        READY,
         IDLE,
         patterns=(
             "summary:*",
@@ -86,10 +89,10 @@ STAGES: list[Stage] = [
         java_options=FRUGAL_JVM,
     ),
     # Voters as processes of their own. The JVM runs one such test for every four of its cores.
-    Tests("voter-processes", BUILT, patterns=("server:*IT",), java_options=(f"-XX:ActiveProcessorCount={min(CORES, 8)}",), cores={"*": 8}),
+    Tests("voter-processes", READY, patterns=("server:*IT",), java_options=(f"-XX:ActiveProcessorCount={min(CORES, 8)}",), cores={"*": 8}),
     Tests(
         "real-time",
-        BUILT,
+        READY,
         patterns=("*",),
         jvms=max(1, CORES // 2),
         # Most wait for longer than they compute. The first three run their tests side by side.

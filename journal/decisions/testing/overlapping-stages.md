@@ -60,7 +60,9 @@ With 1.5 minutes to install and build, that is 19 to 24 minutes. The limit is no
 |---|---|--:|--:|--:|---|
 | 1 | up to eight builds and test runs | 30:56 | 21:18 | 30:12 | `BackupSequencesTest`, and `ChurnTest` once |
 | 2 | a few small runs | 20:12 | 17:58 | 14:34 | none |
+| 3 | nothing | stopped after 11 minutes | | | `ChurnTest` |
 
 `BackupSequencesTest` talks to real sockets with timeouts, and starved at idle priority. That overlap is taken back: it now runs with the tests that depend on real time.
-`ChurnTest` lost its connection to the voters in its last read, at a load of over 200. That was not traced. Alone, the deterministic stage took 6:18.
+`ChurnTest` twice lost its connection to the voters in its last read, which it tries only once. The cause was not traced.
+That overlap is taken back too: the test is unchanged, and runs before the other Java tests begin. Alone, the deterministic stage took 6:18.
 A run takes about 450 minutes of CPU time, so 32 cores cannot finish it in under 14 minutes. The end-to-end tests are the longest path, and begin only once the last release is built, after about two minutes.
