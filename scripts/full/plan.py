@@ -38,7 +38,7 @@ class Command(Stage):
 
 @dataclass(frozen=True)
 class Tests(Stage):
-    """A class belongs to the first stage with a pattern that matches MODULE:CLASS."""
+    """A class belongs to the first stage with a pattern that matches MODULE:CLASS, and else to the stage without patterns."""
 
     patterns: tuple[str, ...] = ()
     jvms: int = 1
@@ -53,6 +53,8 @@ TOOLS = ("tools",)
 BUILT = ("tools", "build")
 # ChurnTest has failed beside the other tests, so they wait for it.
 READY = BUILT + ("voter-churn",)
+# So has a test of the voters beside these stages, which fill the cores and the disk.
+LAST = READY + ("voter-processes", "real-time")
 
 STAGES: list[Stage] = [
     Command("tools", line="scripts/full/install-tools"),
@@ -70,10 +72,19 @@ STAGES: list[Stage] = [
     Command("node-client", TOOLS, (), "npm test --prefix clients/node --silent -- --test-reporter=dot", ("npm",)),
     Command("python-client", TOOLS, (), "PYTHONPATH=clients/python/src python3 -B -m unittest discover -s clients/python/tests"),
     Command("audit", TOOLS, (), "python3 -B -m unittest discover -s audit -p 'test_*.py'"),
-    Tests("end-to-end", READY + ("last-release",), patterns=("cli:*IT",), together=True),
+    # Voters as processes of their own. The JVM runs one such test for every four of its cores.
+    Tests("voter-processes", READY, patterns=("server:*IT",), java_options=(f"-XX:ActiveProcessorCount={min(CORES, 8)}",), cores={"*": 8}),
+    Tests(
+        "real-time",
+        READY,
+        jvms=max(1, CORES // 2),
+        # Most wait for longer than they compute. The first three run their tests side by side.
+        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*.BackupSequencesTest": 4, "*": 1},
+    ),
+    Tests("end-to-end", LAST + ("last-release",), patterns=("cli:*IT",), together=True),
     Tests(
         "deterministic",
-        READY,
+        LAST,
         IDLE,
         patterns=(
             "summary:*",
@@ -87,16 +98,6 @@ STAGES: list[Stage] = [
         ),
         jvms=max(1, CORES // 2),
         java_options=FRUGAL_JVM,
-    ),
-    # Voters as processes of their own. The JVM runs one such test for every four of its cores.
-    Tests("voter-processes", READY, patterns=("server:*IT",), java_options=(f"-XX:ActiveProcessorCount={min(CORES, 8)}",), cores={"*": 8}),
-    Tests(
-        "real-time",
-        READY,
-        patterns=("*",),
-        jvms=max(1, CORES // 2),
-        # Most wait for longer than they compute. The first three run their tests side by side.
-        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*.BackupSequencesTest": 4, "*": 1},
     ),
 ]
 

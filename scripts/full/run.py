@@ -95,8 +95,8 @@ class Run:
         found = classes.find_all()
         if self.class_names:
             found = list(dict.fromkeys(test for name in self.class_names for test in classes.named(name, found)))
-        test_stages = [other for other in STAGES if isinstance(other, Tests)]
-        return classes.longest_first([test for test in found if stage is next(other for other in test_stages if test.matches(other.patterns))])
+        test_stages = sorted((other for other in STAGES if isinstance(other, Tests)), key=lambda other: not other.patterns)
+        return classes.longest_first([test for test in found if stage is next(other for other in test_stages if test.matches(other.patterns or ["*"]))])
 
     def run_tests(self, stage: Tests) -> None:
         tests = self.classes_of(stage)

@@ -66,3 +66,7 @@ With 1.5 minutes to install and build, that is 19 to 24 minutes. The limit is no
 `ChurnTest` twice lost its connection to the voters in its last read, which it tries only once. The cause was not traced.
 That overlap is taken back too: the test is unchanged, and runs before the other Java tests begin. Alone, the deterministic stage took 6:18.
 A run takes about 450 minutes of CPU time, so 32 cores cannot finish it in under 14 minutes. The end-to-end tests are the longest path, and begin only once the last release is built, after about two minutes.
+
+A fourth run then failed `FormerVotersTest.aHandoverWhoseLeaverRunsOnLeavesNoSeatEmpty` beside the other stages, and was stopped. For a minute one voter waited for "a voter that has the last writes which a node has seen", and the other was electing a leader.
+That may be a real race that only a crowded machine reaches. It was not traced. So the whole overlap with the tests of real time is taken back: they now end before the end-to-end and deterministic stages begin.
+That adds several minutes, so the aim of 20 is missed. To reach it, the voters' tests must bear a busy machine, or `BranchTest`, which takes five minutes, must be split.
