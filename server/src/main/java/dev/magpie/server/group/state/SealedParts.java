@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.Timeline;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.entry.Columns;
@@ -177,6 +178,7 @@ public final class SealedParts {
 
   private void seal(long window, Folding folding) {
     long charge = folding.charge();
+    Timeline.note(context, window, "sealed", term.log());
     finish(window, folding.part());
     CompletableFuture<List<ShardTable>> whole =
         folding.part().thenApply(part -> folding.recorder().tables());
@@ -392,6 +394,7 @@ public final class SealedParts {
         work,
         made -> {
           if (part.complete(made)) {
+            Timeline.note(context, window, "summarised", term.log());
             keep(window, made.heapBytes());
           }
         },
