@@ -726,7 +726,7 @@ class SenderTest {
         .values()
         .forEach(n -> n.refuse = b -> b.id().sequence() == 3 ? unavailable() : null);
     world.load(15_000);
-    assertThat(world.host.stored).hasSize(3 + Sender.MAX_UNSETTLED - 1);
+    assertThat(world.host.stored).hasSize(3 + Sequences.MAX_UNSETTLED - 1);
     world.heal();
     world.assertAllSavedOnce();
   }

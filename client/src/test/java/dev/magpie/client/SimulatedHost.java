@@ -167,7 +167,7 @@ final class SimulatedHost implements Host {
       Batch batch = Batch.parse(bytes);
       long sequence = batch.id().sequence();
       assertThat(sent.computeIfAbsent(sequence, first -> bytes.clone())).isEqualTo(bytes);
-      assertThat(sequence - batch.settledBelow()).isLessThan(Sender.MAX_UNSETTLED);
+      assertThat(sequence - batch.settledBelow()).isLessThan(Sequences.MAX_UNSETTLED);
       Node node = node(url);
       node.batches++;
       if (node.state != State.UP) {
