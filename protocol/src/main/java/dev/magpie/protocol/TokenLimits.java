@@ -1,5 +1,7 @@
 package dev.magpie.protocol;
 
+import java.util.Objects;
+
 /**
  * How much of the cluster the holders of one token may take up.
  *
@@ -9,9 +11,15 @@ package dev.magpie.protocol;
  * @param rate how many events a second they may send through any one node
  * @param tokens how many tokens may send, this one included. A little of some memory is kept for
  *     each
+ * @param audience stands for the token's secret, since its name may pass to another holder. A list
+ *     of names is made from one audience's events, and no other is given it or may use it
  */
-public record TokenLimits(int sources, int sessions, int regions, int rate, int tokens) {
+public record TokenLimits(
+    int sources, int sessions, int regions, int rate, int tokens, String audience) {
   public static final int ANY_RATE = 0;
+
+  /** The audience of all senders of a cluster that is not secured. No token has it. */
+  public static final String EVERYONE = "";
 
   public static final TokenLimits NONE =
       new TokenLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
@@ -23,10 +31,12 @@ public record TokenLimits(int sources, int sessions, int regions, int rate, int 
     if (sources < 0 || sessions < 0 || regions < 0 || rate < 0 || tokens < 1) {
       throw new IllegalArgumentException("a token's limits must not be negative");
     }
+    // A node of 0.5 leaves it out.
+    audience = Objects.requireNonNullElse(audience, EVERYONE);
   }
 
   public TokenLimits(int sources, int sessions, int regions, int rate) {
-    this(sources, sessions, regions, rate, 1);
+    this(sources, sessions, regions, rate, 1, EVERYONE);
   }
 
   public TokenLimits(int sources, int sessions, int regions) {
@@ -35,10 +45,17 @@ public record TokenLimits(int sources, int sessions, int regions, int rate, int 
 
   /** The same limits, in a cluster where so many tokens may send. */
   public TokenLimits among(int senders) {
-    return new TokenLimits(sources, sessions, regions, rate, senders);
+    return new TokenLimits(sources, sessions, regions, rate, senders, audience);
   }
 
-  /** Without the rate, which only the node that takes a batch from its sender needs. */
+  public TokenLimits withAudience(String other) {
+    return new TokenLimits(sources, sessions, regions, rate, tokens, other);
+  }
+
+  /**
+   * Without the audience, and the rate, which only the node that takes a batch from its sender
+   * needs.
+   */
   public void writeTo(ByteSink out) {
     out.unsigned(sources).unsigned(sessions).unsigned(regions).unsigned(tokens);
   }

@@ -1,5 +1,7 @@
 package dev.magpie.server.ingest;
 
+import static dev.magpie.protocol.TokenLimits.EVERYONE;
+
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
@@ -23,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks a group's owner to save some pieces. Their retry info, their limits and the ids of any spans
- * are end to end, in order.
+ * are end to end, in order. Then come their audiences, which a node of 0.5 neither sends nor reads.
  */
 @Peers.Named("ingest.forward")
 record Forward(int group, List<byte[]> pieces, byte[] labels)
@@ -40,12 +42,14 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
         labels.sized(piece.spans().bytes());
       }
     }
+    pieces.forEach(piece -> labels.text(piece.limits().audience()));
     return new Forward(group, pieces.stream().map(Batch::bytes).toList(), labels.toBytes());
   }
 
   /** What the owner does. */
   CompletableFuture<Outcomes> saveIn(Groups groups) {
     List<CompletableFuture<OpenWindows>> saves = new ArrayList<>(pieces.size());
+    List<Batch> batches = new ArrayList<>(pieces.size());
     ByteSource in = new ByteSource(labels);
     for (byte[] piece : pieces) {
       RetryInfo retryInfo = RetryInfo.readFrom(in, 0);
@@ -53,7 +57,11 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
       if (Fingerprint.namesSpans(batch.id())) {
         batch = batch.withSpans(new SpanIds(in.sized()));
       }
-      saves.add(groups.save(group, batch));
+      batches.add(batch);
+    }
+    for (Batch batch : batches) {
+      TokenLimits limits = batch.limits().withAudience(in.hasMore() ? in.text() : EVERYONE);
+      saves.add(groups.save(group, batch.sentWith(batch.retryInfo().token(), limits)));
     }
     return Futures.all(saves).handle((done, failure) -> outcomesOf(saves));
   }

@@ -42,6 +42,11 @@ public final class Grant {
     return token;
   }
 
+  /** See {@link TokenLimits#audience}. */
+  public String audience() {
+    return limits.audience();
+  }
+
   public Predicate<String> sources() {
     return sources;
   }

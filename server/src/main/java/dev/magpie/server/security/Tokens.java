@@ -33,6 +33,7 @@ public final class Tokens implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
   private static final String RELOAD = "reload tokens";
   private static final long POLL_MS = 500;
+  private static final int AUDIENCE_DIGITS = 16;
 
   private final Path file;
   private final AuditLog audit;
@@ -136,12 +137,17 @@ public final class Tokens implements AutoCloseable {
       Grant grant =
           new Grant(
               entry.name(),
-              entry.limits().among(senders),
+              entry.limits().among(senders).withAudience(audienceOf(entry)),
               sources,
               earlier == null ? null : earlier.grant);
       index.putIfAbsent(entry.sha256(), new Listed(entry.scopes(), grant));
     }
     return index;
+  }
+
+  /** It goes into the logs, so it is hashed once more. */
+  private static String audienceOf(TokenFile.Entry entry) {
+    return TokenFile.hashOf("audience " + entry.sha256()).substring(0, AUDIENCE_DIGITS);
   }
 
   @Override
