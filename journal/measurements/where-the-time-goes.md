@@ -8,3 +8,57 @@ One host cannot make the target's load: 150 million events a second from 100,000
 At that size, which step between a window's end and its result takes the time, and do the machines compute, send or wait meanwhile?
 Forty servers and forty senders with four cores each are the smallest cluster that can say. The rate rises in steps on warm nodes.
 No machine is replaced, whatever its speed.
+
+The nodes log each step of a close (`Timeline`), `scripts/scaling/threads` samples each machine's processors and threads, and `scripts/scaling/phases` makes the tables.
+A window *closes* in a group when its senders are done. It is *sealed* when that is durable, and *summarised* when the group's part is ready.
+The publisher has *gathered* it when all parts have come, and each node has *shown* it when it can answer a reader.
+
+## The limit
+
+These costs were measured on such VMs without Magpie: 2.3 ns for each byte in or out, 16 µs for a small packet, a round trip of 2 ms, and a sync of under 1 ms. A VM can use about 3.3 of its four cores.
+A batch needs two packets and 6.4 µs of reading and answering. An event needs 5 bytes from its client, which its owner sends to three other copies, so a mean machine moves 35 bytes for each. We allow 20 ns for counting it twice.
+
+- **Work.** At 3.75 M events and 5,000 batches a second, a machine needs 0.19 cores for batches and 0.38 for events. That is 0.57 of its 3.3.
+- **Time.** At a window's end each of a machine's 2,500 sources sends one last batch, with a quarter of a second's events on average. That is 190 ms of work, or 58 ms on 3.3 cores.
+  Five round trips, two syncs and two levels of merging add about 25 ms. So **a result could come after about 0.08 s.**
+
+## Before the work on speed (df8d6def, seed 6601)
+
+This is the data path of 0.5.0. There were 40 servers with 256 groups, 48 senders, 100,000 sources and 10 million merchants. It is one run, with steps of 30 s, and its answers were not replayed.
+The servers' speeds at a fixed piece of work differed 3.2-fold. Times are seconds after the window's end, for half of the machines, 90% and the last. Each column is one window, and the first two are the middle one of their step.
+
+| | 18 M/s | 37.5 M/s | 75 M/s, the best of six | 150 M/s, the first |
+|---|---|---|---|---|
+| Saved a second | all | all | all | 106 M |
+| Closed | 0.15, 0.20, 0.56 | 0.15, 0.23, 1.58 | 0.30, 0.42, 0.64 | 11, 15, 35 |
+| Sealed | 0.22, 0.31, 1.02 | 0.23, 0.34, 1.60 | 0.41, 0.68, 0.76 | 12, 21, 36 |
+| Summarised | 0.22, 0.34, 1.36 | 0.24, 0.37, 1.60 | 0.41, 0.71, 0.78 | 12, 21, 36 |
+| Gathered, by the publisher | 1.52 | 1.67 | 1.25 | not within 45 |
+| Merged, by the publisher | 1.57 | 1.72 | 1.45 | |
+| **Shown** (the limit is 0.08) | **1.59**, 1.60, 1.62 | **1.74**, 1.74, 1.79 | **1.56**, 1.67, 1.88 | |
+| The step's other results | 1.66, 1.42 | 1.49, 1.87 | 5.2 to 15.1 | |
+| Receipts: typical, slowest 1% | 0.06, 0.22 | 0.07, 0.18 | 0.09, 2.0 | 1.1, 22 |
+
+A mean server's four cores, from the window's end until 90% had summarised, and in brackets over the whole step:
+
+| | 18 M/s | 37.5 M/s | 75 M/s, the last 30 s | 150 M/s |
+|---|--:|--:|--:|--:|
+| Magpie computes | 1.29 (0.59) | 1.08 (0.53) | 0.99 (0.87) | 1.18 (1.19) |
+| of which the compilers | 0.57 (0.18) | 0.29 (0.07) | 0.10 (0.07) | 0.09 (0.09) |
+| Magpie's system calls | 0.37 (0.21) | 0.38 (0.22) | 0.41 (0.38) | 0.45 (0.45) |
+| Sending: the tunnels and the kernel | 1.22 (0.98) | 1.29 (1.02) | 1.46 (1.41) | 1.39 (1.44) |
+| Waiting for the disk | 0.02 (0.03) | 0.03 (0.03) | 0.03 (0.03) | 0.03 (0.03) |
+| Taken by the host | 0.35 (0.29) | 0.35 (0.33) | 0.31 (0.27) | 0.40 (0.44) |
+| Idle | 0.75 (1.88) | 0.87 (1.86) | 0.78 (1.03) | 0.53 (0.44) |
+| Magpie's threads that wait for a core | 4.9 (1.1) | 4.7 (1.0) | 5.6 (4.2) | 7.4 (8.1) |
+
+**Up to the 90%, machines are busy, and mostly with packets.** A close is a burst that fills every machine for a fifth of a second, even at an eighth of the target. Sending and system calls take more of it than computing does.
+They cost 1.2 cores at 18 M/s and no more at twice that, so they go by the number of batches. The disks do not matter.
+
+**The tail is three to four times as long as the rest, and it is a slower machine.** In all six windows below 75 M/s the last one was one of the same two servers. Their hosts took 1.0 to 1.9 of their four cores during the close, against 0.35 on average, and ten to thirteen of their threads waited.
+The test of speed at the start did not find them: both were faster than the median. After a minute they still had five groups each, of six or seven at first. Up to 0.5 s more passed until their parts had reached the publisher.
+
+**From 75 M/s on, trouble makes work.** The step from 37.5 M/s put the cluster 15 s behind, although it later carried that rate with a core idle. Meanwhile nodes refused batches, a machine moved a quarter more bytes for each event, and the control thread took four times as much.
+In that overload the last machines were mostly those with seven to ten groups, so they had more work.
+
+So, in order: move work off a late machine within a window; send fewer packets for each batch; divide credit so that a backlog is not sent twice; and make events smaller.
