@@ -24,6 +24,7 @@ public final class BatchBuilder {
   // By event, up to at least the last that has any.
   private byte[] flags = NO_FLAGS;
   private boolean flagged;
+  private @Nullable EventExtras extras;
   private int size;
   private long previousTimeMs;
   // The next event is most likely of this region, and the list may have left the cache.
@@ -79,7 +80,7 @@ public final class BatchBuilder {
         list(region);
       }
     } catch (RuntimeException | Error failure) {
-      events.truncate(bytesBefore);
+      events.resize(bytesBefore);
       if (regionIndex == regions.size()) {
         furtherRegions.remove(region);
       }
@@ -98,6 +99,14 @@ public final class BatchBuilder {
       reserveFlags(size);
       flags[size - 1] |= (byte) eventFlags;
       flagged = true;
+    }
+  }
+
+  /** Gives the event that was added last these, which only {@link Batch#CODED_FORM} can hold. */
+  public void describeLast(Labels labels, @Nullable Amount amount) {
+    if (!labels.isEmpty() || amount != null) {
+      extras = extras == null ? new EventExtras() : extras;
+      extras.set(size - 1, labels, amount);
     }
   }
 
@@ -149,6 +158,7 @@ public final class BatchBuilder {
     regions.clear();
     furtherRegions.clear();
     flags = NO_FLAGS;
+    extras = null;
     lastRegion = null;
     flagged = false;
     size = 0;
@@ -165,8 +175,17 @@ public final class BatchBuilder {
     return toBytes(id, settledBelow, stampMs, Batch.NO_WATERMARK);
   }
 
-  /** A node that takes no stamps takes no watermarks either, so it is then left out. */
+  /**
+   * In rows, unless an event has labels or an amount. A node that takes no stamps takes no
+   * watermarks either, so it is then left out.
+   */
   public byte[] toBytes(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
+    return extras == null
+        ? toRows(id, settledBelow, stampMs, watermarkMs)
+        : toCoded(id, settledBelow, stampMs, watermarkMs, NameList.NONE, null);
+  }
+
+  private byte[] toRows(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     boolean stamped = stampMs != Batch.NO_STAMP;
     boolean marked = stamped && watermarkMs != Batch.NO_WATERMARK;
     int version =
@@ -175,17 +194,47 @@ public final class BatchBuilder {
   }
 
   /**
+   * The same batch in {@link Batch#CODED_FORM}, for a node whose greeting offers that.
+   *
+   * @param held null if the sender takes no lists
+   */
+  public byte[] toCoded(
+      BatchId id,
+      long settledBelow,
+      long stampMs,
+      long watermarkMs,
+      NameList list,
+      @Nullable ListProgress held) {
+    if (size > Batch.MAX_EVENTS) {
+      throw Batch.tooLarge();
+    }
+    ByteSink out = EventArrays.sink();
+    new Preamble(Batch.CODED_FORM, id, settledBelow, stampMs, watermarkMs, held)
+        .writeTo(out, list.id());
+    EventArrays arrays = EventArrays.withRoomFor(size);
+    int[] merchants = readInto(arrays);
+    new EventEncoder(arrays, size, list, out).write(regions, events.array(), merchants, extras);
+    return out.toBytes();
+  }
+
+  /** Returns a {@link Slice} of the rows for each event's merchant. */
+  private int[] readInto(EventArrays arrays) {
+    int[] merchants = EventRows.read(events.array(), 0, events.size(), size, arrays);
+    arrays.listFlags(flags, 0, Math.min(size, flags.length));
+    return merchants;
+  }
+
+  /**
    * The same batch in columns, which are smaller and cost a node less. It stays in rows if it has
-   * no stamp, or too few events to gain. A node of 0.3 takes no columns.
+   * no stamp, or too few events to gain. Labels and amounts are left out.
    */
   public byte[] toColumns(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     if (stampMs == Batch.NO_STAMP || size < MIN_EVENTS_IN_COLUMNS || size > Batch.MAX_EVENTS) {
-      return toBytes(id, settledBelow, stampMs, watermarkMs);
+      return toRows(id, settledBelow, stampMs, watermarkMs);
     }
     ByteSink out = headOf(Batch.COLUMNS_VERSION, id, settledBelow, stampMs, watermarkMs);
     EventArrays arrays = EventArrays.withRoomFor(size);
-    int[] merchants = EventRows.read(events.array(), 0, events.size(), size, arrays);
-    arrays.listFlags(flags, 0, Math.min(size, flags.length));
+    int[] merchants = readInto(arrays);
     EventNumbers.of(arrays, size, regions.size()).writeTo(out);
     // Names are read by whole words. Only a trimmed array lacks the room.
     int room = events.size() + Long.BYTES;
@@ -194,7 +243,7 @@ public final class BatchBuilder {
     if (ListedMerchants.write(rows, merchants, arrays.spare, out)) {
       out.array()[0] = Batch.PACKED_VERSION;
     }
-    byte[] padded = new byte[Batch.paddedLength(out.size(), size)];
+    byte[] padded = new byte[PlainBody.paddedLength(out.size(), size)];
     System.arraycopy(out.array(), 0, padded, 0, out.size());
     return padded;
   }
@@ -203,14 +252,8 @@ public final class BatchBuilder {
       int version, BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     int likelyBytes = version == Batch.COLUMNS_VERSION ? eventBytes() * 5 / 8 : eventBytes();
     ByteSink out = new ByteSink(likelyBytes + 256 + 16 * regions.size());
-    out.unsigned(version).text(id.source()).text(id.session());
-    out.unsigned(id.sequence()).unsigned(settledBelow);
-    if (version >= Batch.STAMPED_VERSION) {
-      out.signed(stampMs);
-    }
-    if (version >= Batch.WATERMARKED_VERSION) {
-      out.signed(watermarkMs);
-    }
+    new Preamble(version, id, settledBelow, stampMs, watermarkMs, null)
+        .writeTo(out, NameList.NO_ID);
     out.unsigned(regions.size());
     regions.forEach(out::text);
     return out.unsigned(size);

@@ -23,11 +23,13 @@ public final class BatchSplitter {
   private final int[] nextOf;
 
   // By event.
-  private final int[] offsets;
-  private final int[] lengths;
+  private final byte[][] texts;
+  private final int[] merchants;
+  private final byte[] flags;
   private final int[] regions;
   private final long[] timesMs;
   private final long[] latenciesUs;
+  private final EventExtras extras = new EventExtras();
 
   // By the batch's region: 1 + its index in the piece that is being made, or 0. And the reverse.
   private final int[] placeOf;
@@ -36,9 +38,8 @@ public final class BatchSplitter {
   /** The function gives each event's piece, from 0 and below {@code pieces}. */
   public BatchSplitter(Batch batch, int pieces, ToIntFunction<Batch.Cursor> pieceOf) {
     this.batch = batch;
-    BatchId id = batch.id();
-    out = new ByteSink(256 + 2 * batch.bytes().length / pieces).unsigned(Batch.VERSION);
-    out.text(id.source()).text(id.session()).unsigned(id.sequence()).unsigned(batch.settledBelow());
+    out = new ByteSink(256 + 2 * batch.bytes().length / pieces);
+    new Preamble(batch.id(), batch.settledBelow()).writeTo(out, NameList.NO_ID);
     headBytes = out.size();
     regionNames = batch.regions().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
     placeOf = new int[regionNames.length];
@@ -46,16 +47,19 @@ public final class BatchSplitter {
 
     int size = batch.size();
     nextOf = new int[size];
-    offsets = new int[size];
-    lengths = new int[size];
+    texts = new byte[size][];
+    merchants = new int[size];
+    flags = new byte[size];
     regions = new int[size];
     timesMs = new long[size];
     latenciesUs = new long[size];
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       int i = event.index();
       nextOf[i] = pieceOf.applyAsInt(event);
-      offsets[i] = event.merchantOffset();
-      lengths[i] = event.merchantLength();
+      texts[i] = event.merchantBytes();
+      merchants[i] = event.merchantSlice();
+      flags[i] = (byte) event.flags();
+      extras.set(i, event.labels(), event.amount());
       regions[i] = event.regionIndex();
       timesMs[i] = event.timeMs();
       latenciesUs[i] = event.latencyUs();
@@ -73,8 +77,28 @@ public final class BatchSplitter {
     return firstOf[piece] != NONE;
   }
 
-  /** It lists only the regions that its events have. */
+  /** It lists only the regions that its events have. It is in rows, unless those cannot hold it. */
   public Batch piece(int piece) {
+    Batch rows = rowsOf(piece);
+    if (extras.labels.isEmpty() && extras.amounts.isEmpty()) {
+      return rows;
+    }
+    BatchBuilder builder = new BatchBuilder(rows.bytes().length);
+    for (int i = firstOf[piece]; i != NONE; i = nextOf[i]) {
+      int name = merchants[i];
+      String region = rows.regions().get(rows.numbers().regionIndex(builder.size()));
+      builder.add(
+          timesMs[i], texts[i], Slice.offset(name), Slice.length(name), region, latenciesUs[i]);
+      builder.flagLast(flags[i]);
+      builder.describeLast(extras.labelsOf(i), extras.amountOf(i));
+    }
+    byte[] bytes = builder.toBytes(batch.id(), batch.settledBelow());
+    Batch whole = Batch.parsePiece(bytes, batch.retryInfo(), batch.limits());
+    return rows.spans().size() == 0 ? whole : whole.withSpans(rows.spans());
+  }
+
+  /** The same without labels and amounts. */
+  Batch rowsOf(int piece) {
     int size = 0;
     int regionCount = 0;
     long earliestMs = Long.MAX_VALUE;
@@ -88,7 +112,7 @@ public final class BatchSplitter {
         placeOf[regions[i]] = regionCount;
       }
     }
-    out.truncate(headBytes);
+    out.resize(headBytes);
     out.unsigned(regionCount);
     String[] names = new String[regionCount];
     for (int place = 0; place < regionCount; place++) {
@@ -99,7 +123,9 @@ public final class BatchSplitter {
     long timeMs = 0;
     for (int i = firstOf[piece]; i != NONE; timeMs = timesMs[i], i = nextOf[i]) {
       int region = placeOf[regions[i]] - 1;
-      out.event(batch.bytes(), offsets[i], lengths[i], region, timesMs[i] - timeMs, latenciesUs[i]);
+      int offset = Slice.offset(merchants[i]);
+      int length = Slice.length(merchants[i]);
+      out.event(texts[i], offset, length, region, timesMs[i] - timeMs, latenciesUs[i]);
     }
     for (int place = 0; place < regionCount; place++) {
       placeOf[listed[place]] = 0;
@@ -107,26 +133,20 @@ public final class BatchSplitter {
     if (batch.hasFlags()) {
       writeFlags(piece, size);
     }
-    return new Batch(
-        batch,
-        out.toBytes(),
-        List.of(names),
-        size,
-        eventsOffset,
-        earliestMs,
-        latestMs,
-        spansOf(piece, size));
+    PlainBody rows =
+        new PlainBody(out.toBytes(), List.of(names), size, eventsOffset, earliestMs, latestMs);
+    return batch.withBody(rows, spansOf(piece, size));
   }
 
   private void writeFlags(int piece, int size) {
-    byte[] flags = new byte[size];
+    byte[] own = new byte[size];
     int any = 0;
     for (int i = firstOf[piece], place = 0; i != NONE; i = nextOf[i], place++) {
-      flags[place] = (byte) batch.flagsOf(i);
-      any |= flags[place];
+      own[place] = flags[i];
+      any |= own[place];
     }
     if (any != 0) {
-      out.sized(flags);
+      out.sized(own);
     }
   }
 

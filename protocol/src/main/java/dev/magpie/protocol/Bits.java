@@ -21,16 +21,23 @@ public final class Bits {
     return (count * width + 7) >>> 3;
   }
 
-  /** Writes by how much each value exceeds the base, and returns where the column ends. */
+  /**
+   * Writes the low bits of by how much each value exceeds the base, and returns where the column
+   * ends.
+   */
   public static int pack(long[] values, int count, long base, int width, byte[] out, int at) {
+    if (width == 0) {
+      return at;
+    }
+    long mask = maskOf(width);
     long word = 0;
     int position = at;
     int used = 0;
     int i = 0;
     // Each step waits for the one before, so narrow numbers go three at a time.
     for (int end = 3 * width <= MAX_WIDTH ? count - 2 : 0; i < end; i += 3) {
-      long two = (values[i + 1] - base) | (values[i + 2] - base) << width;
-      word |= ((values[i] - base) | two << width) << used;
+      long two = ((values[i + 1] - base) & mask) | ((values[i + 2] - base) & mask) << width;
+      word |= (((values[i] - base) & mask) | two << width) << used;
       Words.set(out, position, word);
       used += 3 * width;
       position += used >>> 3;
@@ -38,7 +45,7 @@ public final class Bits {
       used &= 7;
     }
     for (; i < count; i++) {
-      word |= (values[i] - base) << used;
+      word |= ((values[i] - base) & mask) << used;
       Words.set(out, position, word);
       used += width;
       position += used >>> 3;

@@ -53,6 +53,14 @@ public final class ByteSink {
     return this;
   }
 
+  /** Eight bytes, lowest first. */
+  public ByteSink word(long value) {
+    reserve(Long.BYTES);
+    Words.set(bytes, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
   public ByteSink text(String text) {
     return sized(text.getBytes(UTF_8));
   }
@@ -111,8 +119,21 @@ public final class ByteSink {
     size = 0;
   }
 
-  /** Keeps only this many bytes. */
-  void truncate(int kept) {
+  /** The array, with room for so many more bytes and a word. {@link #resize} then takes them in. */
+  byte[] room(int more) {
+    reserve(more + Long.BYTES);
+    return bytes;
+  }
+
+  /** Adds so many zeros, and returns the array, which has room for a word after them. */
+  byte[] zeros(int count) {
+    Arrays.fill(room(count), size, size + count, (byte) 0);
+    size += count;
+    return bytes;
+  }
+
+  /** Keeps just this many bytes of the array. */
+  void resize(int kept) {
     size = kept;
   }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** Reads what {@link ByteSink} wrote. Bytes that make no sense raise a {@link Refusal}. */
 public final class ByteSource {
   private final byte[] bytes;
+  private final int end;
   private int position;
 
   public ByteSource(byte[] bytes) {
@@ -14,16 +15,33 @@ public final class ByteSource {
   }
 
   ByteSource(byte[] bytes, int position) {
+    this(bytes, position, bytes.length);
+  }
+
+  private ByteSource(byte[] bytes, int position, int end) {
     this.bytes = bytes;
     this.position = position;
+    this.end = end;
+  }
+
+  /** Of all but the last 8 of these bytes, so that a whole word can be read at any of its places. */
+  static ByteSource beforeWord(byte[] bytes, int from, int to) {
+    if (to - from < Long.BYTES) {
+      throw malformed("a column does not end");
+    }
+    return new ByteSource(bytes, from, to - Long.BYTES);
+  }
+
+  byte[] array() {
+    return bytes;
   }
 
   public long unsigned() {
-    if (position < bytes.length && bytes[position] >= 0) {
+    if (position < end && bytes[position] >= 0) {
       return bytes[position++];
     }
     // A latency's length is as good as random, so up to four bytes are read without a branch.
-    long word = position <= bytes.length - Long.BYTES ? Words.get(bytes, position) : -1;
+    long word = position <= end - Long.BYTES ? Words.get(bytes, position) : -1;
     int ends = (int) (~word & Words.TOP_BITS);
     if (ends == 0) {
       return byteByByte();
@@ -34,7 +52,7 @@ public final class ByteSource {
 
   private long byteByByte() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
+    for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
       byte next = bytes[position++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
@@ -50,7 +68,7 @@ public final class ByteSource {
   }
 
   public int fixed() {
-    if (bytes.length - position < Integer.BYTES) {
+    if (end - position < Integer.BYTES) {
       throw malformed("a number does not end");
     }
     int value = 0;
@@ -60,13 +78,27 @@ public final class ByteSource {
     return value;
   }
 
+  /** Eight bytes, lowest first. */
+  public long word() {
+    return Words.get(bytes, take(Long.BYTES));
+  }
+
   /** A count of things that take at least a byte each, so it cannot ask for a huge allocation. */
   public int count() {
     long count = unsigned();
-    if (count < 0 || count > bytes.length - position) {
+    if (count < 0 || count > end - position) {
       throw malformed("a length points past the end");
     }
     return (int) count;
+  }
+
+  /** A {@link #count} in {@code [0, most]}. */
+  int count(int most) {
+    int count = count();
+    if (count > most) {
+      throw malformed("a column is too large");
+    }
+    return count;
   }
 
   /** A number in {@code [0, most]}. */
@@ -92,13 +124,21 @@ public final class ByteSource {
     return new String(bytes, skip(length), length, UTF_8);
   }
 
+  String nameOrEmpty(String field) {
+    if (hasMore() && bytes[position] == 0) {
+      position++;
+      return "";
+    }
+    return name(field);
+  }
+
   public byte[] sized() {
     int length = count();
     return Arrays.copyOfRange(bytes, skip(length), position);
   }
 
   public boolean hasMore() {
-    return position < bytes.length;
+    return position < end;
   }
 
   int position() {
@@ -113,7 +153,7 @@ public final class ByteSource {
 
   /** As {@link #skip}, for a length that may point past the end. */
   int take(int length) {
-    if (length > bytes.length - position) {
+    if (length > end - position) {
       throw malformed("a length points past the end");
     }
     return skip(length);

@@ -1,5 +1,7 @@
 package dev.magpie.protocol;
 
+import java.util.Arrays;
+
 /** Working memory for one batch's events, while they are decoded, checked and packed. */
 final class EventArrays {
   /** A thread keeps no larger arrays from one batch to the next. */
@@ -15,7 +17,11 @@ final class EventArrays {
   // As EventNumbers lists them.
   final long[] flagged;
   int flaggedCount;
+  final int[] numbers;
+  final int[] hashes;
   private byte[] text = {};
+  private ByteSink sink = new ByteSink(0);
+  private char[] slots = {};
 
   EventArrays(int room) {
     timesMs = new long[room];
@@ -23,6 +29,8 @@ final class EventArrays {
     regions = new long[room];
     spare = new long[room];
     flagged = new long[room];
+    numbers = new int[room + NumberColumn.SLACK];
+    hashes = new int[room + 1];
   }
 
   /** Valid until this thread asks again. */
@@ -48,6 +56,23 @@ final class EventArrays {
     return arrays.text;
   }
 
+  /** An empty sink for encoding one batch. Valid until this thread asks again. */
+  static ByteSink sink() {
+    EventArrays arrays = OF_THREAD.get();
+    if (arrays.sink.array().length > Words.USUAL_NAME_BYTES * MOST_KEPT) {
+      arrays.sink = new ByteSink(0);
+    }
+    arrays.sink.clear();
+    return arrays.sink;
+  }
+
+  /** A hash table whose first so many slots are zero. */
+  char[] slots(int count) {
+    slots = slots.length < count ? new char[count] : slots;
+    Arrays.fill(slots, 0, count, (char) 0);
+    return slots;
+  }
+
   /** From a byte of {@link EventFlags} for each of so many events. */
   void listFlags(byte[] flags, int at, int count) {
     for (int i = 0; i < count; i++) {
@@ -55,6 +80,22 @@ final class EventArrays {
         flagged[flaggedCount++] = (long) i << Byte.SIZE | (flags[at + i] & 0xFF);
       }
     }
+  }
+
+  static EventArrays of(DecodedEvents events) {
+    int size = events.size();
+    EventArrays arrays = withRoomFor(size);
+    System.arraycopy(events.timesMs(), 0, arrays.timesMs, 0, size);
+    System.arraycopy(events.latenciesUs(), 0, arrays.latenciesUs, 0, size);
+    int[] regions = events.regions();
+    for (int i = 0; i < size; i++) {
+      arrays.regions[i] = regions[i];
+    }
+    arrays.flaggedCount = events.flaggedCount();
+    for (int i = 0; i < arrays.flaggedCount; i++) {
+      arrays.flagged[i] = (long) events.flaggedEvents()[i] << Byte.SIZE | events.flags()[i];
+    }
+    return arrays;
   }
 
   static EventArrays of(EventNumbers numbers, int size) {

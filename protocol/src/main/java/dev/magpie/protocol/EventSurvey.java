@@ -74,10 +74,9 @@ record EventSurvey(long earliestMs, long latestMs, int digest) {
     return new EventSurvey(earliest, latest, 0);
   }
 
-  /** With a digest of the bytes from this place on, for a {@link BatchId#RAW} session. */
-  EventSurvey withDigestOf(byte[] bytes, int from, boolean inColumns) {
-    long hash = BYTES_HASH.hashBytesToLong(bytes, from, bytes.length - from);
-    return new EventSurvey(earliestMs, latestMs, (int) mix(hash, inColumns ? 1 : 0));
+  /** Of the bytes from this place on, for a {@link BatchId#RAW} session. Each form is of a kind. */
+  static int digestOf(byte[] bytes, int from, int kind) {
+    return (int) mix(BYTES_HASH.hashBytesToLong(bytes, from, bytes.length - from), kind);
   }
 
   private static Refusal unlistedRegion() {

@@ -102,7 +102,7 @@ final class ListedMerchants {
     for (int i = 0; i < merchants.length; i++) {
       int name = merchants[i];
       int slot = (int) (hashOf(rows, name) >>> (Long.SIZE - slotBits));
-      if (slots[slot] == 0 || !areEqual(rows, name, merchants[slots[slot] - 1])) {
+      if (slots[slot] == 0 || !NameBytes.areEqual(rows, name, rows, merchants[slots[slot] - 1])) {
         merchants[count++] = name;
         slots[slot] = (char) count;
       }
@@ -134,20 +134,5 @@ final class ListedMerchants {
     long hash =
         Long.rotateLeft(Words.get(rows, offset) * odd, 29) + Words.get(rows, offset + last / 2);
     return Words.fold(Long.rotateLeft(hash * odd, 29) + Words.get(rows, offset + last), odd);
-  }
-
-  private static boolean areEqual(byte[] rows, int one, int other) {
-    int from = Slice.offset(one);
-    int otherFrom = Slice.offset(other);
-    int length = Slice.length(one);
-    if (length != Slice.length(other) || length < Long.BYTES || length > Words.USUAL_NAME_BYTES) {
-      return Arrays.equals(
-          rows, from, from + length, rows, otherFrom, otherFrom + Slice.length(other));
-    }
-    int last = length - Long.BYTES;
-    return ((Words.get(rows, from) ^ Words.get(rows, otherFrom))
-            | (Words.get(rows, from + last / 2) ^ Words.get(rows, otherFrom + last / 2))
-            | (Words.get(rows, from + last) ^ Words.get(rows, otherFrom + last)))
-        == 0;
   }
 }

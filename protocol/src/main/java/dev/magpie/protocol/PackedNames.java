@@ -97,9 +97,9 @@ final class PackedNames {
     PackedNames names = new PackedNames(in, batch, count);
     int placeBytes = Bits.bytesOf(events, ListedMerchants.widthFor(count));
     int placesAt = in.skip(placeBytes);
-    Batch.checkPadding(batch, in.position(), events);
+    PlainBody.checkPadding(batch, in.position(), events);
     int namesEnd = namesAt + names.plainBytes();
-    byte[] plain = new byte[Batch.paddedLength(namesEnd + placeBytes, events)];
+    byte[] plain = new byte[PlainBody.paddedLength(namesEnd + placeBytes, events)];
     if (plain.length > Batch.MAX_BYTES) {
       throw Batch.tooLarge();
     }

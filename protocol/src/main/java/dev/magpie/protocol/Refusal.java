@@ -64,6 +64,14 @@ public final class Refusal extends RuntimeException {
     return new Refusal(409, null, detail);
   }
 
+  /** The batch's {@link NameList} is not live, and the batch is withdrawn with no try saved. */
+  public static Refusal retiredList() {
+    return new Refusal(
+        EXPIRED,
+        Batch.WITHDRAWN_LIST,
+        "the batch's list of names is retired; encode it again, under a new sequence number");
+  }
+
   public static Refusal overloaded(String detail) {
     return new Refusal(OVERLOADED, null, detail);
   }

@@ -46,6 +46,11 @@ final class RegionName {
     return name;
   }
 
+  /** As {@link #hash}. */
+  static long hashOf(String region) {
+    return HASH.hashBytesToLong(region.getBytes(UTF_8));
+  }
+
   String text() {
     return text;
   }

@@ -67,13 +67,13 @@ public final class ReplayRows {
    * @return whether all are written
    */
   public boolean writeTo(ByteSink out, int enoughBytes) {
-    byte[] bytes = saved.batch().bytes();
     while (out.size() < enoughBytes) {
       if (!event.next()) {
         return true;
       }
       long counted = saved.open().place(layout.windowOf(event.timeMs()));
       if (counted >= firstWindow && counted <= lastWindow) {
+        byte[] bytes = event.merchantBytes();
         int offset = event.merchantOffset();
         int length = event.merchantLength();
         time.write(event.timeMs(), out);

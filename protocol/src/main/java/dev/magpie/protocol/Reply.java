@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * What a node sends in one of the {@link Frames}.
  *
  * <pre>
- * greeting = 0 windowMs 0 timeMs clusterId nodes generation
- * saved    = 1 sequence 0 receipt [betterNode [timeMs]]
+ * greeting = 0 windowMs 0 timeMs clusterId nodes generation [form]
+ * saved    = 1 sequence 0 receipt [betterNode [timeMs [intervalMs pieceCount piece*]]]
  * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt [barred]]]
  * held     = a saved for no sequence, with an empty receipt
  * receipt  = saved redatedCount (index windowStep)*
+ * piece    = listId index count bytes
  * nodes    = count url*
  * barred   = count region*
  * </pre>
@@ -29,9 +30,10 @@ public sealed interface Reply {
 
   /**
    * The URLs are of nodes that take events, and may be none. The time is the cluster's, for
-   * stamping batches. The generation is that of {@link Headers#GENERATION}.
+   * stamping batches. The generation is that of {@link Headers#GENERATION}. The form is the
+   * highest form of {@link Batch} that the node takes.
    */
-  record Greeting(long windowMs, List<String> nodes, long timeMs, String clusterId, long generation)
+  record Greeting(long windowMs, List<String> nodes, long timeMs, String clusterId, long generation, int form)
       implements Reply {
     private static final int KIND = 0;
 
@@ -42,12 +44,19 @@ public sealed interface Reply {
       nodes = List.copyOf(nodes);
     }
 
+    /** One that does not offer {@link Batch#CODED_FORM}. */
+    public Greeting(
+        long windowMs, List<String> nodes, long timeMs, String clusterId, long generation) {
+      this(windowMs, nodes, timeMs, clusterId, generation, Batch.PACKED_VERSION);
+    }
+
     @Override
     public byte[] toBytes() {
       ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs).unsigned(0);
       out.signed(timeMs).text(clusterId).unsigned(nodes.size());
       nodes.forEach(out::text);
-      return out.unsigned(generation).toBytes();
+      out.unsigned(generation);
+      return (form == Batch.PACKED_VERSION ? out : out.unsigned(form)).toBytes();
     }
 
     private static Greeting read(ByteSource in) {
@@ -55,7 +64,10 @@ public sealed interface Reply {
       in.unsigned();
       long timeMs = in.signed();
       String clusterId = in.text();
-      return new Greeting(windowMs, readTexts(in), timeMs, clusterId, in.unsigned());
+      List<String> nodes = readTexts(in);
+      long generation = in.unsigned();
+      int form = in.hasMore() ? atMost(Integer.MAX_VALUE, in.unsigned()) : Batch.PACKED_VERSION;
+      return new Greeting(windowMs, nodes, timeMs, clusterId, generation, form);
     }
   }
 
@@ -64,10 +76,22 @@ public sealed interface Reply {
    *
    * @param betterNode the URL of a node that would not have had to forward the batch
    * @param timeMs the cluster's time at this reply, or 0 if it is not told
+   * @param intervalMs how long the node asks the sender to wait between batches, or 0 for as long
+   *     as the sender likes
+   * @param pieces of the list that the sender should use, in order. These last two are only for a
+   *     batch of {@link Batch#CODED_FORM}
    */
-  record Saved(long sequence, Receipt receipt, @Nullable String betterNode, long timeMs)
+  record Saved(long sequence, Receipt receipt, @Nullable String betterNode, long timeMs, int intervalMs, List<ListPiece> pieces)
       implements Reply {
     private static final int KIND = 1;
+
+    public Saved {
+      pieces = List.copyOf(pieces);
+    }
+
+    public Saved(long sequence, Receipt receipt, @Nullable String betterNode, long timeMs) {
+      this(sequence, receipt, betterNode, timeMs, 0, List.of());
+    }
 
     public Saved(long sequence, Receipt receipt, @Nullable String betterNode) {
       this(sequence, receipt, betterNode, 0);
@@ -77,18 +101,32 @@ public sealed interface Reply {
     public byte[] toBytes() {
       ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(0);
       writeReceipt(receipt, out);
-      return timeMs == 0
-          ? endWith(betterNode, out)
-          : out.text(betterNode == null ? "" : betterNode).unsigned(timeMs).toBytes();
+      boolean advises = intervalMs != 0 || !pieces.isEmpty();
+      if (timeMs == 0 && !advises) {
+        return endWith(betterNode, out);
+      }
+      out.text(orEmpty(betterNode)).unsigned(timeMs);
+      if (advises) {
+        out.unsigned(intervalMs).unsigned(pieces.size());
+        pieces.forEach(piece -> piece.writeTo(out));
+      }
+      return out.toBytes();
     }
 
     private static Reply read(ByteSource in) {
       long sequence = in.signed();
       in.unsigned();
-      Saved saved =
-          new Saved(
-              sequence, readReceipt(in, 0), readBetterNode(in), in.hasMore() ? in.unsigned() : 0);
-      return sequence == Frames.NO_SEQUENCE ? new Held(saved.betterNode) : saved;
+      Receipt receipt = readReceipt(in, 0);
+      String betterNode = readBetterNode(in);
+      long timeMs = in.hasMore() ? in.unsigned() : 0;
+      int intervalMs = in.hasMore() ? atMost(Integer.MAX_VALUE, in.unsigned()) : 0;
+      List<ListPiece> pieces = new ArrayList<>();
+      for (int left = in.hasMore() ? in.count() : 0; left > 0; left--) {
+        pieces.add(ListPiece.read(in));
+      }
+      return sequence == Frames.NO_SEQUENCE
+          ? new Held(betterNode)
+          : new Saved(sequence, receipt, betterNode, timeMs, intervalMs, pieces);
     }
   }
 

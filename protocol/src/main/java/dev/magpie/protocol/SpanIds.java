@@ -181,7 +181,7 @@ public final class SpanIds {
     int at = out.size();
     // The long is two bytes too long, which the key then replaces.
     LONGS.set(out.raw(digest, 0, Long.BYTES).array(), at, timeMs << Short.SIZE);
-    out.truncate(at + TIME_BYTES);
+    out.resize(at + TIME_BYTES);
     out.raw(digest, 0, Fingerprint.BYTES);
   }
 

@@ -1,0 +1,83 @@
+package dev.magpie.protocol;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the ranks of a {@link NameList}. Immutable. */
+final class NameIndex {
+  private static final int RANK_BITS = 15;
+  private static final int RANK_MASK = (1 << RANK_BITS) - 1;
+
+  private final byte[] text;
+  private final int[] names;
+  // Each holds 0, or the top of a merchant's hash above 1 + its rank. At most half are taken.
+  private final int[] slots;
+  private final Map<String, Integer> regions;
+  private final Map<Labels, Integer> tuples;
+
+  NameIndex(byte[] text, int[] names, List<String> regions, List<Labels> tuples) {
+    this.text = text;
+    this.names = names;
+    this.regions = ranksOf(regions);
+    this.tuples = ranksOf(tuples);
+    slots = new int[slotsFor(names.length)];
+    // The most frequent come first, and so get the slot where the search begins.
+    for (int rank = 0; rank < names.length; rank++) {
+      int hash = NameBytes.hashOf(text, Slice.offset(names[rank]), Slice.length(names[rank]));
+      int slot = hash;
+      while (slots[slot & (slots.length - 1)] != 0) {
+        slot++;
+      }
+      slots[slot & (slots.length - 1)] = (hash & ~RANK_MASK) | (rank + 1);
+    }
+  }
+
+  static int slotsFor(int names) {
+    return 2 << Bits.widthOf(names);
+  }
+
+  private static <T> Map<T, Integer> ranksOf(List<T> ranked) {
+    Map<T, Integer> ranks = new HashMap<>();
+    for (int rank = 0; rank < ranked.size(); rank++) {
+      ranks.putIfAbsent(ranked.get(rank), rank);
+    }
+    return ranks;
+  }
+
+  int rankOf(String region) {
+    return regions.getOrDefault(region, -1);
+  }
+
+  int rankOf(Labels tuple) {
+    return tuples.getOrDefault(tuple, -1);
+  }
+
+  int rankOf(byte[] bytes, int offset, int length, int hash) {
+    for (int slot = hash; ; slot++) {
+      int entry = slots[slot & (slots.length - 1)];
+      int rank = (entry & RANK_MASK) - 1;
+      if (entry == 0
+          || ((entry ^ hash) >>> RANK_BITS == 0
+              && NameBytes.areEqual(bytes, offset, length, text, names[rank]))) {
+        return rank;
+      }
+    }
+  }
+
+  /**
+   * Gives each merchant's rank, or -1. A search waits for three reads of memory in turn, so all
+   * searches take each step together, and their cache misses overlap.
+   */
+  void findAll(byte[] bytes, int[] merchants, int[] hashes, int size, int[] ranks) {
+    int mask = slots.length - 1;
+    for (int i = 0; i < size; i++) {
+      ranks[i] = slots[hashes[i] & mask];
+    }
+    for (int i = 0; i < size; i++) {
+      int name = merchants[i];
+      ranks[i] =
+          ranks[i] == 0 ? -1 : rankOf(bytes, Slice.offset(name), Slice.length(name), hashes[i]);
+    }
+  }
+}
