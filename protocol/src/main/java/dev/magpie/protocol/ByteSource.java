@@ -24,7 +24,9 @@ public final class ByteSource {
     this.end = end;
   }
 
-  /** Of all but the last 8 of these bytes, so that a whole word can be read at any of its places. */
+  /**
+   * Of all but the last 8 of these bytes, so that a whole word can be read at any of its places.
+   */
   static ByteSource beforeWord(byte[] bytes, int from, int to) {
     if (to - from < Long.BYTES) {
       throw malformed("a column does not end");

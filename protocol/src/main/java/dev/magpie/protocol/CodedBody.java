@@ -93,7 +93,9 @@ final class CodedBody implements BatchBody {
     return Math.max(events.length(), Batch.MIN_EVENT_BYTES * size()) + events.heapBytes();
   }
 
-  /** Labels and amounts are left out, so that a retry may have them where the first try had none. */
+  /**
+   * Labels and amounts are left out, so that a retry may have them where the first try had none.
+   */
   @Override
   public int digestWith(long[] regionHashes) {
     DecodedEvents decoded = new DecodedEvents().load(events);

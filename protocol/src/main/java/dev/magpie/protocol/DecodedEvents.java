@@ -221,7 +221,9 @@ public final class DecodedEvents {
     return tuple < OWN ? list.tuples().get(tuple) : ownTuples().get(tuple - OWN);
   }
 
-  /** Only if the events {@linkplain CodedEvents#hasAmounts have amounts}: for each its own, or 0. */
+  /**
+   * Only if the events {@linkplain CodedEvents#hasAmounts have amounts}: for each its own, or 0.
+   */
   public long[] amounts() {
     AmountColumn column = events.amounts;
     if (column != null && lacks(AMOUNTS)) {

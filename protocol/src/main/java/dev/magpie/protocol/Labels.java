@@ -70,7 +70,8 @@ public final class Labels implements Comparable<Labels> {
     boolean valid = !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
     for (int i = 0; valid && i < key.length(); i++) {
       char next = key.charAt(i);
-      valid = (next >= 'a' && next <= 'z') || (i > 0 && ((next >= '0' && next <= '9') || next == '_'));
+      valid =
+          (next >= 'a' && next <= 'z') || (i > 0 && ((next >= '0' && next <= '9') || next == '_'));
     }
     return valid;
   }

@@ -3,7 +3,9 @@ package dev.magpie.protocol;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
-/** Hashes and compares names where they lie, each a {@link Slice}. It reads no byte outside them. */
+/**
+ * Hashes and compares names where they lie, each a {@link Slice}. It reads no byte outside them.
+ */
 final class NameBytes {
   // A sender that knew these could choose names that all meet in one slot of a table. They change
   // only how long a search takes, and never what it finds.

@@ -70,7 +70,9 @@ public final class NameList {
       throw new IllegalArgumentException("a list is too long, or has a merchant twice");
     }
     int count =
-        1 + Math.max((merchants.size() - 1) / MERCHANTS_IN_PIECE, (tuples.size() - 1) / TUPLES_IN_PIECE);
+        1
+            + Math.max(
+                (merchants.size() - 1) / MERCHANTS_IN_PIECE, (tuples.size() - 1) / TUPLES_IN_PIECE);
     List<ListPiece> pieces = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       byte[] bytes =

@@ -30,10 +30,11 @@ public sealed interface Reply {
 
   /**
    * The URLs are of nodes that take events, and may be none. The time is the cluster's, for
-   * stamping batches. The generation is that of {@link Headers#GENERATION}. The form is the
-   * highest form of {@link Batch} that the node takes.
+   * stamping batches. The generation is that of {@link Headers#GENERATION}. The form is the highest
+   * form of {@link Batch} that the node takes.
    */
-  record Greeting(long windowMs, List<String> nodes, long timeMs, String clusterId, long generation, int form)
+  record Greeting(
+      long windowMs, List<String> nodes, long timeMs, String clusterId, long generation, int form)
       implements Reply {
     private static final int KIND = 0;
 
@@ -81,7 +82,13 @@ public sealed interface Reply {
    * @param pieces of the list that the sender should use, in order. These last two are only for a
    *     batch of {@link Batch#CODED_FORM}
    */
-  record Saved(long sequence, Receipt receipt, @Nullable String betterNode, long timeMs, int intervalMs, List<ListPiece> pieces)
+  record Saved(
+      long sequence,
+      Receipt receipt,
+      @Nullable String betterNode,
+      long timeMs,
+      int intervalMs,
+      List<ListPiece> pieces)
       implements Reply {
     private static final int KIND = 1;
 

@@ -84,8 +84,10 @@ class CodedRoundTripTest {
     DecodedEvents reused = REUSED.get().load(logged);
     DecodedEvents fresh = new DecodedEvents().load(logged);
     int size = batch.size();
-    assertThat(Arrays.copyOf(reused.regions(), size)).isEqualTo(Arrays.copyOf(fresh.regions(), size));
-    assertThat(Arrays.copyOf(reused.timesMs(), size)).isEqualTo(Arrays.copyOf(fresh.timesMs(), size));
+    assertThat(Arrays.copyOf(reused.regions(), size))
+        .isEqualTo(Arrays.copyOf(fresh.regions(), size));
+    assertThat(Arrays.copyOf(reused.timesMs(), size))
+        .isEqualTo(Arrays.copyOf(fresh.timesMs(), size));
     int[] singles =
         Arrays.stream(reused.merchants(), 0, size)
             .map(number -> number - DecodedEvents.OWN)
@@ -116,7 +118,10 @@ class CodedRoundTripTest {
 
     assertThat(RandomEvents.readFrom(splitter.piece(1)))
         .isEqualTo(
-            IntStream.range(0, events.size()).filter(i -> i % 3 == 0).mapToObj(events::get).toList());
+            IntStream.range(0, events.size())
+                .filter(i -> i % 3 == 0)
+                .mapToObj(events::get)
+                .toList());
     assertThat(splitter.piece(1).retryInfo()).isEqualTo(batch.retryInfo());
   }
 }
