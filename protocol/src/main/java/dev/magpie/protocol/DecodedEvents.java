@@ -2,6 +2,7 @@ package dev.magpie.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class DecodedEvents {
   private static final int FLAGS = 1 << 6;
   private static final int TUPLES = 1 << 7;
   private static final int AMOUNTS = 1 << 8;
+  private static final int SMALL_LATENCIES = 1 << 9;
 
   private static final long[] NO_LONGS = {};
   private static final int[] NO_INTS = {};
@@ -32,11 +34,20 @@ public final class DecodedEvents {
   private CodedEvents events = NOTHING;
   // The columns that are done.
   private int decoded;
+  private int size;
+  private int ownCount;
+  private int repeatedCount;
+  private int homeRegion;
+  private int roamingCount;
+  private int flaggedCount;
+  // Only for the events of an older form, which have no other columns left to decode.
+  private @Nullable EventNumbers numbers;
 
   private long[] timesMs = NO_LONGS;
   private long[] latenciesUs = NO_LONGS;
   private long[] amounts = NO_LONGS;
-  private long[] spare = NO_LONGS;
+  private int[] smallLatenciesUs = NO_INTS;
+  private boolean latenciesAreSmall;
   private int[] merchants = NO_INTS;
   private int[] ownNames = NO_INTS;
   private byte[] ownBytes = NO_BYTES;
@@ -51,8 +62,90 @@ public final class DecodedEvents {
   /** Turns to these events, and returns itself. */
   public DecodedEvents load(CodedEvents next) {
     events = next;
+    numbers = null;
     decoded = 0;
+    size = next.size();
+    ownCount = next.ownCount();
+    repeatedCount = next.merchants.repeatedCount();
+    homeRegion = next.homeRegion;
+    roamingCount = next.roaming.count();
+    flaggedCount = next.flaggedCount();
     return this;
+  }
+
+  /** Turns to the events of a batch of any form. */
+  public DecodedEvents load(Batch batch) {
+    CodedEvents coded = batch.coded();
+    if (coded != null) {
+      return load(coded);
+    }
+    int[] names = batch.listedMerchants();
+    PlainBody body = batch.plain();
+    return load(batch.numbers(), batch.bytes(), names, names.length, body::merchantIndexOf);
+  }
+
+  /**
+   * Turns to events as forms 1 to 5, and logs before format 11, hold them. The names are copied,
+   * and all count as repeated.
+   *
+   * @param names a {@link Slice} of the text for each
+   * @param nameOfEvent gives an index into those
+   */
+  public DecodedEvents load(
+      EventNumbers older, byte[] text, int[] names, int nameCount, IntUnaryOperator nameOfEvent) {
+    load(NOTHING);
+    numbers = older;
+    decoded = MERCHANTS | NAMES | ROAMING | FLAGS;
+    size = older.size();
+    merchants = withRoom(merchants, size);
+    for (int i = 0; i < size; i++) {
+      merchants[i] = OWN + nameOfEvent.applyAsInt(i);
+    }
+    copyNames(text, names, nameCount);
+    findRoaming(older);
+    flaggedCount = older.flaggedCount();
+    flaggedEvents = withRoom(flaggedEvents, flaggedCount);
+    flags = withRoom(flags, flaggedCount);
+    for (int i = 0; i < flaggedCount; i++) {
+      flaggedEvents[i] = older.flagged(i) >>> Byte.SIZE;
+      flags[i] = older.flagged(i) & 0xFF;
+    }
+    return this;
+  }
+
+  private void copyNames(byte[] text, int[] names, int count) {
+    ownCount = repeatedCount = count;
+    int length = 0;
+    for (int i = 0; i < count; i++) {
+      length += Slice.length(names[i]);
+    }
+    makeRoomForNames(length);
+    for (int i = 0, at = Long.BYTES; i < count; at += Slice.length(names[i++])) {
+      ownNames[i] = Slice.of(at, Slice.length(names[i]));
+      System.arraycopy(text, Slice.offset(names[i]), ownBytes, at, Slice.length(names[i]));
+    }
+  }
+
+  private void makeRoomForNames(int length) {
+    ownNames = withRoom(ownNames, ownCount);
+    int needed = Long.BYTES + length + SpeltNames.MARGIN;
+    if (ownBytes.length < needed) {
+      ownBytes = new byte[grown(ownBytes.length, needed)];
+    }
+  }
+
+  private void findRoaming(EventNumbers older) {
+    roamingEvents = withRoom(roamingEvents, size);
+    roamingRegions = withRoom(roamingRegions, size);
+    homeRegion = EventEncoder.likelyMajority(older::regionIndex, size);
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      int region = older.regionIndex(i);
+      roamingEvents[count] = i;
+      roamingRegions[count] = region;
+      count += -(region ^ homeRegion) >>> 31;
+    }
+    roamingCount = count;
   }
 
   /** Lets go of the events' bytes, and keeps the arrays. */
@@ -60,12 +153,13 @@ public final class DecodedEvents {
     load(NOTHING);
   }
 
+  /** For events of an older form, these are empty. */
   public CodedEvents coded() {
     return events;
   }
 
   public int size() {
-    return events.size();
+    return size;
   }
 
   /** True only the first time for each column. */
@@ -78,7 +172,11 @@ public final class DecodedEvents {
   public long[] timesMs() {
     if (lacks(TIMES)) {
       timesMs = withRoom(timesMs, size());
-      events.readTimes(timesMs);
+      if (numbers == null) {
+        events.readTimes(timesMs);
+      } else {
+        numbers.readTimes(timesMs, 0);
+      }
     }
     return timesMs;
   }
@@ -86,9 +184,33 @@ public final class DecodedEvents {
   public long[] latenciesUs() {
     if (lacks(LATENCIES)) {
       latenciesUs = withRoom(latenciesUs, size());
-      events.latencies.read(events.leastUs, latenciesUs);
+      if (numbers == null) {
+        events.latencies.read(events.leastUs, latenciesUs);
+      } else {
+        numbers.readLatencies(latenciesUs, 0);
+      }
     }
     return latenciesUs;
+  }
+
+  /** The same as {@link #latenciesUs}, and quicker. Null if one of them does not fit an int. */
+  public int @Nullable [] smallLatenciesUs() {
+    if (lacks(SMALL_LATENCIES)) {
+      smallLatenciesUs = withRoom(smallLatenciesUs, size + RiceColumn.SLACK);
+      latenciesAreSmall = true;
+      if (numbers == null && events.latencies.isSurelyBelow(Integer.MAX_VALUE - events.leastUs)) {
+        events.latencies.read((int) events.leastUs, smallLatenciesUs);
+      } else {
+        long[] all = latenciesUs();
+        long bits = 0;
+        for (int i = 0; i < size; i++) {
+          smallLatenciesUs[i] = (int) all[i];
+          bits |= all[i];
+        }
+        latenciesAreSmall = bits <= Integer.MAX_VALUE;
+      }
+    }
+    return latenciesAreSmall ? smallLatenciesUs : null;
   }
 
   /** For each event a rank in the list, or {@link #OWN} plus an index into {@link #ownNames}. */
@@ -101,7 +223,7 @@ public final class DecodedEvents {
   }
 
   public int ownCount() {
-    return events.ownCount();
+    return ownCount;
   }
 
   /**
@@ -109,17 +231,13 @@ public final class DecodedEvents {
    * has one event, and they are in the order of those.
    */
   public int repeatedCount() {
-    return events.merchants.repeatedCount();
+    return repeatedCount;
   }
 
   /** Each a {@link Slice} of {@link #ownBytes}. One may equal another, or a name of the list. */
   public int[] ownNames() {
     if (lacks(NAMES)) {
-      ownNames = withRoom(ownNames, ownCount());
-      int length = Long.BYTES + events.ownBytes() + SpeltNames.MARGIN;
-      if (ownBytes.length < length) {
-        ownBytes = new byte[grown(ownBytes.length, length)];
-      }
+      makeRoomForNames(events.ownBytes());
       events.names.read(ownBytes, Long.BYTES, ownNames, 0);
     }
     return ownNames;
@@ -133,20 +251,19 @@ public final class DecodedEvents {
 
   /** The region of all events but the roaming ones. Regions are indexes into the batch's. */
   public int homeRegion() {
-    return events.homeRegion;
+    return homeRegion;
   }
 
   public int roamingCount() {
-    return events.roaming.count();
+    return roamingCount;
   }
 
   /** The indexes of the events whose region is given by itself, in order. It may be the home. */
   public int[] roamingEvents() {
     if (lacks(ROAMING)) {
-      roamingEvents = withRoom(roamingEvents, roamingCount());
+      roamingEvents = withRoom(roamingEvents, roamingCount + RiceColumn.SLACK);
       roamingRegions = withRoom(roamingRegions, roamingCount());
-      spare = withRoom(spare, roamingCount());
-      events.roaming.read(roamingEvents, roamingRegions, spare);
+      events.roaming.read(roamingEvents, roamingRegions);
     }
     return roamingEvents;
   }
@@ -171,16 +288,15 @@ public final class DecodedEvents {
   }
 
   public int flaggedCount() {
-    return events.flaggedCount();
+    return flaggedCount;
   }
 
   /** The indexes of the events that have {@link EventFlags}, in order. */
   public int[] flaggedEvents() {
     if (lacks(FLAGS)) {
-      flaggedEvents = withRoom(flaggedEvents, flaggedCount());
+      flaggedEvents = withRoom(flaggedEvents, flaggedCount + RiceColumn.SLACK);
       flags = withRoom(flags, flaggedCount());
-      spare = withRoom(spare, flaggedCount());
-      events.flagged.read(flaggedEvents, flags, spare);
+      events.flagged.read(flaggedEvents, flags);
     }
     return flaggedEvents;
   }

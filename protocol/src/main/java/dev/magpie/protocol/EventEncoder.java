@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +92,7 @@ final class EventEncoder {
   private void writeRegions(int regionCount) {
     long[] regions = events.regions;
     long[] roaming = events.spare;
-    long home = likelyMajority(regions);
+    long home = likelyMajority(event -> (int) regions[event], size);
     int count = 0;
     for (int i = 0; i < size; i++) {
       long region = regions[i];
@@ -103,12 +104,13 @@ final class EventEncoder {
   }
 
   /** Boyer and Moore's vote, among a few events that are spread over the batch. */
-  private long likelyMajority(long[] values) {
-    long candidate = 0;
+  static int likelyMajority(IntUnaryOperator valueOf, int size) {
+    int candidate = 0;
     int lead = 0;
     for (int i = 0, step = Math.max(1, size / REGION_SAMPLES); i < size; i += step) {
-      candidate = lead == 0 ? values[i] : candidate;
-      lead += values[i] == candidate ? 1 : -1;
+      int value = valueOf.applyAsInt(i);
+      candidate = lead == 0 ? value : candidate;
+      lead += value == candidate ? 1 : -1;
     }
     return candidate;
   }

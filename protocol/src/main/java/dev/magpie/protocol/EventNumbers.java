@@ -114,6 +114,10 @@ public final class EventNumbers {
     out.raw(bytes, from, length());
   }
 
+  int size() {
+    return size;
+  }
+
   long firstMs() {
     return firstMs;
   }

@@ -14,6 +14,9 @@ package dev.magpie.protocol;
 final class RiceColumn {
   static final RiceColumn EMPTY = new RiceColumn(new ByteSource(new byte[0]), 0, 0);
 
+  /** What reading into ints may write beyond the last number. */
+  static final int SLACK = 64;
+
   private final byte[] bytes;
   private final int count;
   private final int k;
@@ -107,9 +110,14 @@ final class RiceColumn {
     return ((long) highSum << k) + low;
   }
 
+  /** True only if no number reaches the limit. It does not decode them. */
+  boolean isSurelyBelow(long limit) {
+    return count == 0 || highSum < limit >> k;
+  }
+
   /** Whether no number reaches the limit. Only one that is near it needs the numbers decoded. */
   boolean isBelow(long limit) {
-    if (count == 0 || highSum < limit >> k) {
+    if (isSurelyBelow(limit)) {
       return true;
     }
     long[] numbers = new long[count];
@@ -120,6 +128,26 @@ final class RiceColumn {
       }
     }
     return true;
+  }
+
+  /** Gives the base plus each number, all of which must fit. */
+  void read(int base, int[] to) {
+    byte[] in = bytes;
+    int size = count;
+    int width = k;
+    int low = lowAt;
+    int mask = (int) Bits.maskOf(width);
+    for (int i = 0, at = unaryAt, next = 0, bit = 0; i < size; at += Long.BYTES) {
+      long word = Words.get(in, at);
+      for (int end = Math.min(size, i + Long.bitCount(word)); i < end; i++, bit += width) {
+        int one = Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+        int lowBits = (int) (Words.get(in, low + (bit >>> 3)) >>> (bit & 7)) & mask;
+        to[i] = base + ((one - next) << width | lowBits);
+        next = one + 1;
+      }
+      next -= Long.SIZE;
+    }
   }
 
   /** Gives the base plus each number. */

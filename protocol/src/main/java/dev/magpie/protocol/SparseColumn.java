@@ -56,11 +56,11 @@ final class SparseColumn {
     return (int) ((Words.get(bytes, valuesAt + (bit >>> 3)) >>> (bit & 7)) & Bits.maskOf(width));
   }
 
-  /** {@code spare} is working memory for as many numbers. */
-  void read(int[] events, int[] values, long[] spare) {
-    gaps.read(1, spare);
+  /** The events need {@link RiceColumn#SLACK}. */
+  void read(int[] events, int[] values) {
+    gaps.read(1, events);
     for (int i = 0, event = -1; i < count(); i++) {
-      event += (int) spare[i];
+      event += events[i];
       events[i] = event;
       values[i] = valueAt(i);
     }

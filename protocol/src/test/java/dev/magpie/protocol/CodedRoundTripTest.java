@@ -1,5 +1,6 @@
 package dev.magpie.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.RandomEvents.Whole;
@@ -71,8 +72,35 @@ class CodedRoundTripTest {
     Batch rows = Batch.parse(builder.toBytes(RAW, 0, STAMP_MS));
     assertThat(throughLog(rows, list)).isEqualTo(bare);
     Batch columns = Batch.parse(builder.toColumns(RAW, 0, STAMP_MS, 0));
+    for (Batch older : List.of(rows, columns)) {
+      DecodedEvents decoded = REUSED.get().load(older);
+      assertDecodes(decoded, older);
+      for (int i = 0; i < bare.size(); i++) {
+        int name = decoded.ownNames()[decoded.merchants()[i] - DecodedEvents.OWN];
+        assertThat(new String(decoded.ownBytes(), Slice.offset(name), Slice.length(name), UTF_8))
+            .isEqualTo(bare.get(i).event().merchant());
+      }
+    }
     assertThat(throughLog(columns, list)).isEqualTo(bare);
     assertThat(throughLog(coded(RAW, events, other).withList(other), list)).isEqualTo(events);
+  }
+
+  private static void assertDecodes(DecodedEvents decoded, Batch batch) {
+    int[] small = decoded.smallLatenciesUs();
+    long mostUs = 0;
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      int i = event.index();
+      long latencyUs = small == null ? decoded.latenciesUs()[i] : small[i];
+      assertThat(
+              new long[] {
+                decoded.timesMs()[i], latencyUs, decoded.regions()[i], decoded.flagsOf(i)
+              })
+          .isEqualTo(
+              new long[] {event.timeMs(), event.latencyUs(), event.regionIndex(), event.flags()});
+      mostUs = Math.max(mostUs, latencyUs);
+    }
+    assertThat(decoded.size()).isEqualTo(batch.size());
+    assertThat(small == null).isEqualTo(mostUs > Integer.MAX_VALUE);
   }
 
   private static List<Whole> throughLog(Batch batch, NameList list) {
@@ -82,12 +110,8 @@ class CodedRoundTripTest {
     logged.checkAgainst(list);
 
     DecodedEvents reused = REUSED.get().load(logged);
-    DecodedEvents fresh = new DecodedEvents().load(logged);
+    assertDecodes(reused, batch);
     int size = batch.size();
-    assertThat(Arrays.copyOf(reused.regions(), size))
-        .isEqualTo(Arrays.copyOf(fresh.regions(), size));
-    assertThat(Arrays.copyOf(reused.timesMs(), size))
-        .isEqualTo(Arrays.copyOf(fresh.timesMs(), size));
     int[] singles =
         Arrays.stream(reused.merchants(), 0, size)
             .map(number -> number - DecodedEvents.OWN)
