@@ -7,6 +7,7 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.contracts.cluster.Readiness;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.failover.placement.Placement;
@@ -133,7 +134,7 @@ class FailoverScenariosTest {
 
   @RepeatedTest(SEEDS)
   void aStandbyReplaysWhileItWaitsToBeSure() {
-    Simulation world = cluster(5, 10_000);
+    Simulation world = cluster(Plan.onOwnMachines(5, 10_000).with(Readiness.EARLY));
     runUntilIntoWindow(world, 7000);
     Host heir = standby(world, GROUP, 0);
     long read = heir.entriesRead.size();
@@ -747,10 +748,14 @@ class FailoverScenariosTest {
   }
 
   private Simulation cluster(int nodes, long windowMs) {
-    Simulation world = settled(seed, Plan.onOwnMachines(nodes, windowMs));
+    return cluster(Plan.onOwnMachines(nodes, windowMs));
+  }
+
+  private Simulation cluster(Plan plan) {
+    Simulation world = settled(seed, plan);
     world.hosts.forEach(host -> host.workTakes(3, 5));
     world.sources.forEach(Source::endEachWindow);
-    world.scheduler.runFor(2 * windowMs);
+    world.scheduler.runFor(2 * plan.layout().windowMs());
     return world;
   }
 

@@ -67,7 +67,7 @@ class PartialResultScenariosTest {
     Layout layout = new Layout(10_000, 4, 2, 2);
     ClusterSettings settings =
         new ClusterSettings(layout, "auto", "auto", false, true, 500, 8000, 1000, 60_000);
-    Plan plan = new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5);
+    Plan plan = new Plan(5, 5, settings, 600_000, Readiness.FOLLOW, 5);
     Simulation world = settled(seed, plan, StoragePlan.ON_EVERY_NODE);
     world.scheduler.runFor(Math.floorMod(5000 - world.scheduler.timeOfDayMs(), 10_000L));
     world.hosts.forEach(host -> EndlessProgress.plantIn(requireNonNull(host.life).handlers));

@@ -19,7 +19,7 @@ record Plan(
   private static final int MACHINES = 4;
 
   Plan(int nodes, int shardNodes, ClusterSettings settings, long resultsRetentionMs) {
-    this(nodes, shardNodes, settings, resultsRetentionMs, Readiness.EARLY, MACHINES);
+    this(nodes, shardNodes, settings, resultsRetentionMs, Readiness.FOLLOW, MACHINES);
   }
 
   static Plan random(Scheduler dice) {
@@ -63,11 +63,15 @@ record Plan(
   static Plan onOwnMachines(int nodes, long windowMs) {
     Layout layout = new Layout(windowMs, 32, 2, 16);
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000);
-    return new Plan(nodes, nodes, settings, 600_000, Readiness.EARLY, Math.max(nodes, MACHINES));
+    return new Plan(nodes, nodes, settings, 600_000, Readiness.FOLLOW, Math.max(nodes, MACHINES));
   }
 
   Plan withAMachineEach() {
     return new Plan(nodes, shardNodes, settings, resultsRetentionMs, readiness, nodes);
+  }
+
+  Plan with(Readiness standbys) {
+    return new Plan(nodes, shardNodes, settings, resultsRetentionMs, standbys, machines);
   }
 
   int voters() {

@@ -7,7 +7,7 @@ package dev.magpie.server.contracts.cluster;
  * @param timeoutMs how long an owner may be silent on a cluster that has had no delays lately
  */
 public record FailoverSettings(long timeoutMs, Readiness readiness) {
-  public static final FailoverSettings DEFAULT = new FailoverSettings(400, Readiness.EARLY);
+  public static final FailoverSettings DEFAULT = new FailoverSettings(400, Readiness.FOLLOW);
 
   public FailoverSettings {
     if (timeoutMs < 100 || timeoutMs > 60_000) {

@@ -45,6 +45,7 @@ final class Standby {
   private int rank;
   private @Nullable DurableMark mark;
   private boolean lacksMemory;
+  private boolean following;
   // When this node was last found unable to take the log over.
   private long unableMs = Long.MIN_VALUE / 2;
   // When a standby behind this one last said that it had given the owner up.
@@ -180,7 +181,17 @@ final class Standby {
     return switch (settings.readiness()) {
       case REPLAY -> false;
       case EARLY -> isNext;
-      case FOLLOW -> isNext || isFirst();
+      case FOLLOW -> follows() || isNext;
     };
+  }
+
+  /**
+   * Following must not compete with a result, so it rests while one is due. To begin takes a replay
+   * of the window so far, which is left to the next window if this one is far gone.
+   */
+  private boolean follows() {
+    double progress = duties.nextWindowProgress();
+    following = isFirst() && (following || progress < 0.5);
+    return following && progress < 1;
   }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("NullAway")
@@ -42,6 +43,7 @@ class StandbyTest {
   // It is the first in line.
   private final Standby standby;
   private long nowMs;
+  private double windowProgress;
 
   StandbyTest() {
     TreeMap<String, Member> members = new TreeMap<>();
@@ -64,8 +66,9 @@ class StandbyTest {
         stub(
             FailoverController.Duties.class,
             arguments ->
-                arguments.length == 1
-                    ? (Object) false
+                arguments == null
+                    ? (Object) windowProgress
+                    : arguments.length == 1 ? (Object) false
                     : completedFuture(followed.add(arguments[1])));
     Loop loop =
         new Loop() {
@@ -110,10 +113,21 @@ class StandbyTest {
     assertThat(standby.moveTo(-1)).isFalse();
   }
 
+  @Test
+  void followingBeginsEarlyInAWindowAndRestsWhileAResultIsDue() {
+    assertThat(DoubleStream.of(0.7, 0.9, 1.1, 0.1, 0.7, 0.9, 1.1, 0.7).mapToObj(this::followsAt))
+        .containsExactly(false, false, false, true, true, true, false, true);
+  }
+
   /** Only the first standby follows an owner that is well. */
   private boolean isFirstAfterMovingTo(int place) {
     tick();
     standby.moveTo(place);
+    return followsAt(0);
+  }
+
+  private boolean followsAt(double progress) {
+    windowProgress = progress;
     followed.clear();
     tick();
     return !followed.isEmpty();
