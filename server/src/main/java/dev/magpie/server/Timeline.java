@@ -1,5 +1,6 @@
 package dev.magpie.server;
 
+import dev.magpie.protocol.Layout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +13,14 @@ public final class Timeline {
   private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
 
   private Timeline() {}
+
+  /** For a step of a takeover, which is put down to the window whose end is nearest. */
+  public static void note(Context context, String step, Object subject) {
+    if (LOG.isDebugEnabled()) {
+      Layout layout = context.layout();
+      note(context, layout.windowOf(context.timeMs() - layout.windowMs() / 2), step, subject);
+    }
+  }
 
   /** {@code subject} is the log or the groups that have taken the step. Thread-safe. */
   public static void note(Context context, long window, String step, Object subject) {

@@ -8,6 +8,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
+import dev.magpie.server.Timeline;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.SharedQuestion;
@@ -311,7 +312,10 @@ final class GroupOwner {
         });
     term.takeOver(
         context.logs(),
-        () -> term.after(follower.finish(term), state -> new Serving(state).begin()));
+        () -> {
+          Timeline.note(context, "fenced", term.log());
+          term.after(follower.finish(term), state -> new Serving(state).begin());
+        });
   }
 
   /** Tells the senders of waiting and later batches that the log has moved. Thread-safe. */
@@ -375,6 +379,7 @@ final class GroupOwner {
       term.atEnd(() -> saver.refuseAll(moved()));
       sealer.begin(nodeStartedMs);
       term.beginServing();
+      Timeline.note(context, "served", term.log());
       serving.complete(this);
       saver.saveWaiting();
       tick();

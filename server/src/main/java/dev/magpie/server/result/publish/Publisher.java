@@ -149,6 +149,7 @@ public final class Publisher {
       Predicate<String> isRegion) {
     Runnable resume =
         () -> {
+          Timeline.note(context, "fenced", term.log());
           long window = context.firstWindow() + term.nextIndex() - 1;
           CompletableFuture<LoggedBaseline> baseline =
               LoggedBaseline.read(context, feed, window, isRegion);
@@ -182,6 +183,7 @@ public final class Publisher {
     Arrays.fill(progressMs, lastTickMs);
     term.atEnd(() -> feed.setWaitingFor(List.of()));
     term.beginServing();
+    Timeline.note(context, "served", term.log());
     term.repeat(TICK_MS, this::tick);
     term.repeat(feed.expiryPauseMs(), this::trim);
   }
