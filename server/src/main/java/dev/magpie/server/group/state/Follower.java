@@ -42,6 +42,8 @@ public final class Follower {
 
   // What the part that was last wished for takes.
   private volatile long partBytes;
+  // Only one replay runs at a time.
+  private long largestEntryBytes;
 
   public Follower(Context context, int group, GroupMemory memory, LongSupplier published) {
     this.memory = memory;
@@ -139,7 +141,7 @@ public final class Follower {
                     : CompletableFuture.completedFuture(replayer))
         .thenCompose(
             replayer -> {
-              reserve(replayer.state(), replayer.next() < end ? memory.readBytes() : 0);
+              reserve(replayer.state(), readBytes(end - replayer.next()));
               return replay(replayer, end).thenApply(done -> replayer);
             })
         .whenComplete(
@@ -147,9 +149,25 @@ public final class Follower {
                 lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
   }
 
+  /**
+   * What it takes to read so many entries. A standby reads a few at each heartbeat, and would recall
+   * the node's loans each time if it reserved as much as a long replay does.
+   */
+  private long readBytes(long entries) {
+    long mostBytes = entries > 0 ? memory.readBytes() : 0;
+    return term == null ? Math.min(mostBytes, Math.max(0, entries) * largestEntryBytes) : mostBytes;
+  }
+
   private CompletableFuture<Void> replay(GroupState.Replayer replayer, long end) {
+    long entries = end - replayer.next();
     return log.scan(replayer.next(), end)
-        .forEach(entry -> apply(entry, replayer))
+        .forEach(
+            entry -> {
+              apply(entry, replayer);
+              // As it is in the log, and unpacked.
+              largestEntryBytes = Math.max(largestEntryBytes, 2L * entry.itemBytes());
+              reserve(replayer.state(), readBytes(entries));
+            })
         .exceptionallyCompose(
             failure -> {
               LostEntries lost = LostEntries.in(failure);
@@ -229,6 +247,5 @@ public final class Follower {
       replayedMs = taken.loop().nowMs();
     }
     replayer.apply(entry, published.getAsLong());
-    reserve(replayer.state(), memory.readBytes());
   }
 }
