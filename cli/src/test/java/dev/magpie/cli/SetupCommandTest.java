@@ -36,7 +36,15 @@ class SetupCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,16,256", "5,16,256", "6,32,512", "40,128,2048", "200,256,4096", "1000,1024,4096"})
+  @CsvSource({
+    "1,16,256",
+    "5,16,256",
+    "6,32,512",
+    "21,64,1024",
+    "40,256,4096",
+    "200,256,4096",
+    "1000,1024,4096"
+  })
   void groupsAreChosenForTheLargestSize(int machines, int groups, int shards) throws Exception {
     assertThat(run("max_machines = " + machines, THREE)).isZero();
 
@@ -58,6 +66,14 @@ class SetupCommandTest {
     assertThat(run(setting, hosts)).isZero();
 
     assertThat(errors.toString()).contains(sentence);
+  }
+
+  @Test
+  void aClusterOfFortyThatWasGivenFewerGroupsKeepsThem() throws Exception {
+    assertThat(run("cluster = {groups = 128, spread = 128, shards = 2048}", THREE)).isZero();
+
+    assertThat(run("max_machines = 40", THREE)).isZero();
+    assertThat(layoutOf("a")).isEqualTo(new Layout(10_000, 2048, 128, 128));
   }
 
   @Test

@@ -201,7 +201,7 @@ public final class RangeSummary {
             settings.counterShape().plan(weights),
             parts,
             RangeSummary::counters,
-            (inputs, share) -> CounterSummary.merge(inputs, Contribution.MERGE_KEEP)),
+            (inputs, share) -> CounterSummary.merge(alike(inputs), Contribution.MERGE_KEEP)),
         RegionLatencies.fold(
                 parts.stream().map(part -> part.latencies(unpackedBytes)).toList(),
                 settings.latencyShape().plan(weights),
@@ -209,6 +209,27 @@ public final class RangeSummary {
                     RegionLatencies.mergeWithin(inputs, rankErrorAfter(below + share)),
                 Contribution.MAX_UNPACKED_BYTES)
             .root());
+  }
+
+  private static List<CounterSummary> alike(List<CounterSummary> counts) {
+    return counts.stream().allMatch(each -> each.columns() == counts.get(0).columns())
+        ? counts
+        : counts.stream().map(CounterSummary::inOneColumn).toList();
+  }
+
+  /**
+   * The same for a cluster with these settings, whichever cluster made it. If their columns differ,
+   * a merchant that is not listed is bounded by the highest floor, and not by that of its column.
+   */
+  public RangeSummary fittedTo(FoldSettings settings) {
+    CounterSummary counts = counters();
+    if (counts.columns() == settings.columns()) {
+      return this;
+    }
+    byte[] fitted = counts.inOneColumn().toBytes();
+    return new RangeSummary(
+        from, to, gaps, cutShort, events, redated, sampled, failures, doubts, limits, late, folds,
+        fitted, latencies);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,47 @@ class RangeSummaryTest {
               merchant.getBytes(UTF_8), Math.floorMod(merchant.hashCode(), settings.columns()));
       assertThat(counts.getOrDefault(merchant, 0L)).isBetween(count.lower(), count.upper());
       assertThat(709 * (count.upper() - count.lower())).isLessThanOrEqualTo(range.events());
+    }
+  }
+
+  /** As after a restore, or two. Any of the clusters may keep histograms alone. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyClaimHoldsForWindowsOfClustersWithOtherShards(long seed) {
+    Random random = new Random(seed);
+    Map<String, Long> counts = new HashMap<>();
+    Map<String, List<Long>> latencies = new TreeMap<>();
+    List<RangeSummary> parts = new ArrayList<>();
+    FoldSettings settings = SETTINGS;
+    for (int cluster = 0; cluster < 3; cluster++) {
+      settings = new RandomWindow(3 * seed + cluster, 1, random.nextInt(4) == 0).settings;
+      for (int window = random.nextInt(3); window >= 0; window--) {
+        RandomWindow next = new RandomWindow(random, settings, parts.size(), 25_000);
+        Contribution root = next.foldInStages(next.leaves());
+        next.tally(root.shards(), counts, latencies);
+        parts.add(RangeSummary.of(root, 0));
+      }
+    }
+    FoldSettings last = settings;
+    List<RangeSummary> fitted =
+        parts.stream().map(part -> RangeSummary.fromBytes(part.fittedTo(last).toBytes())).toList();
+    RangeSummary range = foldInRuns(fitted, last, random);
+
+    TopKeys top = range.top(100);
+    RandomWindow.checkCounts(top.entries(), top.unlistedUpper(), counts, 100);
+    RandomWindow.checkRegions(
+        range.regions(RandomWindow.quantiles()), latencies, RandomWindow.NO_RANK_BOUND);
+    List<byte[]> names = counts.keySet().stream().map(name -> name.getBytes(UTF_8)).toList();
+    ToIntFunction<byte[]> columnOf =
+        name -> Math.floorMod(new String(name, UTF_8).hashCode(), last.columns());
+    List<KeyCount> whole = range.countsOf(names, columnOf);
+    List<List<KeyCount>> apart = fitted.stream().map(p -> p.countsOf(names, columnOf)).toList();
+    for (int i = 0; i < names.size(); i++) {
+      int index = i;
+      long count = counts.get(new String(names.get(i), UTF_8));
+      assertThat(count).isBetween(whole.get(i).lower(), whole.get(i).upper());
+      assertThat(count)
+          .isLessThanOrEqualTo(apart.stream().mapToLong(each -> each.get(index).upper()).sum());
     }
   }
 

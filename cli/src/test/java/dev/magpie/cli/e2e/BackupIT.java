@@ -11,6 +11,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore;
 import dev.magpie.protocol.Rollup;
@@ -90,6 +91,39 @@ class BackupIT {
       assertThat(both.at("/windows/1/from").asLong()).isEqualTo(first);
       assertThat(Cli.run("restore", "--from", second, "--url", heir.node(1).url()).err())
           .contains("cannot be replaced");
+    }
+  }
+
+  @Test
+  void aClusterWithOtherShardsMergesTheRestoredHistoryWithItsOwn() throws Exception {
+    long forever = Durations.FOREVER_MS;
+    ClusterSettings small =
+        new ClusterSettings(Layout.of(1000, 1, 1), "auto", "auto", 300, forever, forever);
+    ClusterSettings large =
+        new ClusterSettings(Layout.of(1000, 16, 4), "auto", "auto", 300, forever, forever);
+    long end = (System.currentTimeMillis() / 1000 / HOUR - 2) * HOUR + 100;
+    long from = end - 100 - 2 * HOUR;
+    MadeUpBackup.write(folder, small, from, end - 100, end);
+
+    try (Rig rig = new Rig(3, large)) {
+      rig.cluster.start();
+      try (Senders senders = new Senders(rig)) {
+        senders.awaitProgress();
+      }
+      long to = rig.now();
+      rig.awaitPublished(to);
+      run(rig, "restore", "--from", folder);
+
+      long first = restoreOf(rig).firstWindow();
+      Rollup own = rig.readers().read(node -> node.rollup(first, to));
+      Rollup all = rig.readers().read(node -> node.rollup(from, to));
+      assertThat(own.events()).isPositive();
+      assertThat(all.events()).isEqualTo(end - from + own.events());
+      assertThat(all.missing())
+          .containsExactly(new Missing(end, first - 1, Missing.LOST, List.of()));
+      String shop = "/v1/merchants/shop?from=" + from + "&to=" + to + "&step=1h";
+      MerchantHistory history = Json.read(get(rig, shop), MerchantHistory.class);
+      assertThat(history.lower()).isEqualTo(end - from);
     }
   }
 

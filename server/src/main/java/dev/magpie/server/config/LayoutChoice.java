@@ -15,6 +15,12 @@ final class LayoutChoice {
 
   private static final int LEAST_GROUPS = 16;
 
+  /**
+   * Every result waits for the busiest machine. Of forty, that one has 22% more than the mean with
+   * 128 groups, and 7% with 256. So a cluster that needs more groups than this gets 256 at least.
+   */
+  private static final int FEW_GROUPS = 64;
+
   /** A group is one row. With fewer shards in it, count bounds are wider than by default. */
   private static final int SHARDS_PER_GROUP = 16;
 
@@ -38,7 +44,9 @@ final class LayoutChoice {
         !file.has(MAX_MACHINES) || (machines >= 1 && machines <= Layout.MAX_SHARDS),
         MAX_MACHINES + " must lie between 1 and " + Layout.MAX_SHARDS);
     if (earlier == null) {
-      int groups = groupsFor(Math.max(machines, listed));
+      int least = groupsFor(Math.max(machines, listed));
+      int groups =
+          least <= FEW_GROUPS ? least : Math.max(least, Layout.MAX_SHARDS / SHARDS_PER_GROUP);
       return with(file, groups, Math.min(Layout.MAX_SHARDS, SHARDS_PER_GROUP * groups), groups);
     }
     NodeConfig.require(

@@ -68,6 +68,16 @@ public final class CounterSummary {
     return sum(parts).cut(keep);
   }
 
+  /**
+   * The same keys and bounds without their columns, so that it can be merged with a summary that
+   * divided its keys in another way. The one floor is the highest, so the invariant holds.
+   */
+  public CounterSummary inOneColumn() {
+    List<Entry> moved =
+        entries.stream().map(e -> new Entry(e.key(), 0, e.lower(), e.upper())).toList();
+    return ofColumn(0, 1, total, maxError(), moved);
+  }
+
   /** The exact number of events. */
   public long total() {
     return total;
@@ -124,14 +134,17 @@ public final class CounterSummary {
         .toList();
   }
 
-  /** Any key's bounds, given its column. It is not ranked, and so never certain. */
+  /**
+   * Any key's bounds, given its column, which a summary of one column ignores. It is not ranked,
+   * and so never certain.
+   */
   public KeyCount countOf(byte[] key, int column) {
     int place = Collections.binarySearch(entries, new Entry(key, column, 0, 0), Entry.BY_KEY);
     if (place >= 0) {
       return new KeyCount(
           key.clone(), entries.get(place).lower(), entries.get(place).upper(), false);
     }
-    return new KeyCount(key.clone(), 0, floorOf(column), false);
+    return new KeyCount(key.clone(), 0, floorOf(columnCount == 1 ? 0 : column), false);
   }
 
   public void writeTo(WireWriter out) {

@@ -206,10 +206,14 @@ public final class RestoredPast {
         .thenComposeAsync(
             entry ->
                 entry.isPresent()
-                    ? completedFuture(entry.map(RangeSummary::fromBytes))
+                    ? completedFuture(entry.map(this::fitted))
                     : ifLost(place.from(), end),
             loop)
         .exceptionallyCompose(failure -> ifTrimmed(place, end, failure).thenApply(Optional::of));
+  }
+
+  private RangeSummary fitted(byte[] stored) {
+    return RangeSummary.fromBytes(stored).fittedTo(context.foldSettings());
   }
 
   /**

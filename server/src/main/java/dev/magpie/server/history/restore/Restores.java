@@ -74,9 +74,11 @@ public final class Restores {
             "only windows before this cluster's first, %d, can be restored"
                 .formatted(context.firstWindow()));
       }
-      if (run.kind() != Kind.RESULTS && !own.equals(plan.shape())) {
+      if (run.kind() != Kind.RESULTS
+          && !own.equals(plan.shape())
+          && context.format() < Version.FORMAT) {
         throw Refusal.conflict(
-            "the backup's summaries (%s) cannot be merged with this cluster's (%s); found a cluster like the first, or restore only the results"
+            "the backup's summaries (%s) differ from this cluster's (%s); run magpie upgrade --finalize first"
                 .formatted(plan.shape(), own));
       }
       if (run.kind().compareTo(before.kind()) < 0) {
