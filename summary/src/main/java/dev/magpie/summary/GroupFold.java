@@ -1,6 +1,8 @@
 package dev.magpie.summary;
 
 import dev.magpie.summary.RegionLatencies.Size;
+import dev.magpie.summary.counter.KeyList;
+import dev.magpie.summary.counter.RowCounts;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySummary;
 import java.util.ArrayList;
@@ -24,9 +26,19 @@ public final class GroupFold {
   /** Enough for a group of the reference load over 1,000 regions. */
   private static final int MAX_REUSED_BYTES = 6_000_000;
 
+  /** So many regions may count latencies in cells. More would not stay in the processor's cache. */
+  private static final int MAX_REGIONS_WITH_CELLS = 32;
+
+  /** So many rows may pin lists, each with counts of its own. */
+  private static final int MAX_PINNING_ROWS = 4;
+
+  /** Keys of further lists are counted as if they were spelt. */
+  private static final int MAX_PINNED_LISTS = 24;
+
   private final List<ShardRecorder> shards;
   private final FoldSettings settings;
   private final Map<String, LatencyRecorder> shared = new HashMap<>();
+  private int regionsWithCells;
 
   /** At least one recorder, all with these settings, and in the order of their shards. */
   public GroupFold(List<ShardRecorder> shards, FoldSettings settings) {
@@ -34,11 +46,37 @@ public final class GroupFold {
     this.settings = settings;
   }
 
-  /** Takes the latencies of the events that were counted by {@link ShardRecorder#newCountQueue}. */
+  /**
+   * Takes the merchants of the events of the row that begins at this shard. There may be one for a
+   * row, which must be settled before a seal. The group's shards must be consecutive.
+   */
+  public RowCounts newRowCounts(int rowStart, KeyList.Placement placement) {
+    int columns = settings.columns();
+    int first = shards.get(0).shard();
+    List<ShardRecorder> row =
+        shards.subList(
+            Math.max(0, rowStart - first), Math.min(shards.size(), rowStart + columns - first));
+    boolean pins = row.size() == columns && shards.size() <= MAX_PINNING_ROWS * columns;
+    return new RowCounts(
+        row.stream().map(ShardRecorder::counters).toList(),
+        row.get(0).shard() - rowStart,
+        placement,
+        pins ? MAX_PINNED_LISTS : 0);
+  }
+
+  /** The most that the cells of a group's latency recorders take, beyond {@link #reservedBytes}. */
+  public static long maxCellBytes(long events, long regions) {
+    long recorders = Math.min(regions, MAX_REGIONS_WITH_CELLS);
+    return Math.min(
+        recorders * LatencyRecorder.CELL_BYTES,
+        events * (1 + LatencyRecorder.CELL_BYTES / LatencyRecorder.VALUES_BEFORE_CELLS));
+  }
+
+  /** Takes the latencies of the events that were counted by {@link #newRowCounts}. */
   public LatencyRecorder region(String name) {
     LatencyRecorder recorder = shared.get(name);
     if (recorder == null) {
-      recorder = new LatencyRecorder(settings.latency());
+      recorder = new LatencyRecorder(settings.latency(), () -> ++regionsWithCells <= MAX_REGIONS_WITH_CELLS);
       shared.put(ShardRecorder.wellFormed(name), recorder);
     }
     return recorder;

@@ -144,6 +144,10 @@ public final class ShardRecorder {
     return shard;
   }
 
+  CounterTable counters() {
+    return counters;
+  }
+
   CounterSummary counts() {
     int columns = settings.columns();
     return counters.summarize(shard % columns, columns, CounterTable.DEFAULT_KEEP);

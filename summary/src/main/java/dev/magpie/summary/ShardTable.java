@@ -20,7 +20,7 @@ public final class ShardTable {
   }
 
   public long heapBytes() {
-    return 400 + table.memoryBytes();
+    return 400 + table.memoryBytes() + table.pinnedBytes();
   }
 
   public void addTo(Ceilings ceilings) {

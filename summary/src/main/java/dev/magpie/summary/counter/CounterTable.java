@@ -38,6 +38,8 @@ public final class CounterTable {
   // By entry: the highest floor when the key arrived. Empty while the table is exact.
   private long[] missed = {};
   private long total;
+  // Keys that are counted elsewhere. Summaries have them as entries that follow the store's.
+  private PinnedKeys pinned = PinnedKeys.NONE;
   // For a key that comes by itself.
   private long[] packed = {};
 
@@ -120,7 +122,38 @@ public final class CounterTable {
   }
 
   public long total() {
-    return total;
+    return total + pinned.total();
+  }
+
+  /** Takes over a listed key and its bounds. */
+  interface Heir {
+    void take(int rank, long lower, long upper);
+  }
+
+  /** Drops the list's keys and their counted events. The caller must add none of them again. */
+  void giveUp(KeyList keys, Heir heir) {
+    int leaving = 0;
+    for (int entry = 0; entry < store.size(); entry++) {
+      int hash = store.hash(entry, KeyHash.SECRET);
+      if (keys.mayHave(hash)) {
+        byte[] key = store.key(entry);
+        int rank = keys.rankOf(hash, key, 0, key.length);
+        if (rank != KeyList.ABSENT) {
+          heir.take(rank, lower(entry), store.count(entry));
+          total -= lower(entry);
+          store.setCount(entry, 0);
+          leaving++;
+        }
+      }
+    }
+    if (leaving > 0) {
+      store.dropLightest(leaving, entry -> {}, missed);
+    }
+  }
+
+  /** In place of any before. No interval of theirs may be wider than this table's floor. */
+  void listAlso(PinnedKeys keys) {
+    pinned = keys;
   }
 
   /**
@@ -181,22 +214,27 @@ public final class CounterTable {
   CounterSummary select(int column, int columns, int[] chosen, long dropped) {
     List<Entry> entries = new ArrayList<>(chosen.length);
     for (int entry : chosen) {
-      long upper = store.count(entry);
-      long lower = isExact() ? upper : upper - missed[entry];
-      entries.add(new Entry(store.key(entry), column, lower, upper));
+      entries.add(
+          entry < size()
+              ? new Entry(store.key(entry), column, lower(entry), store.count(entry))
+              : pinned.entry(entry - size(), column));
     }
-    return CounterSummary.ofColumn(column, columns, total, Math.max(floor(), dropped), entries);
+    return CounterSummary.ofColumn(column, columns, total(), Math.max(floor(), dropped), entries);
+  }
+
+  private long lower(int entry) {
+    return store.count(entry) - (isExact() ? 0 : missed[entry]);
   }
 
   private long[] counts() {
-    long[] counts = new long[store.size()];
+    long[] counts = new long[size() + pinned.size()];
     for (int entry = 0; entry < counts.length; entry++) {
-      counts[entry] = store.count(entry);
+      counts[entry] = upper(entry);
     }
     return counts;
   }
 
-  /** The entries are numbered from 0 to this. */
+  /** The number of keys that it holds itself. */
   public int size() {
     return store.size();
   }
@@ -207,15 +245,18 @@ public final class CounterTable {
   }
 
   long upper(int entry) {
-    return store.count(entry);
+    return entry < size() ? store.count(entry) : pinned.upper(entry - size());
   }
 
   /** For each entry, one of so many cells. It is the same for a key in every table and process. */
   int[] cells(int cellCount) {
-    int[] cells = new int[store.size()];
+    int[] cells = new int[size() + pinned.size()];
     for (int entry = 0; entry < cells.length; entry++) {
-      long hash = Integer.toUnsignedLong(store.hash(entry, KeyHash.PUBLIC));
-      cells[entry] = (int) ((hash * cellCount) >>> Integer.SIZE);
+      int hash =
+          entry < size()
+              ? store.hash(entry, KeyHash.PUBLIC)
+              : pinned.hash(entry - size(), KeyHash.PUBLIC);
+      cells[entry] = (int) ((Integer.toUnsignedLong(hash) * cellCount) >>> Integer.SIZE);
     }
     return cells;
   }
@@ -233,6 +274,11 @@ public final class CounterTable {
   /** The bytes in this table's arrays now. */
   public long memoryBytes() {
     return store.memoryBytes() + floors.memoryBytes() + (long) Long.BYTES * missed.length;
+  }
+
+  /** Its share of what the pinned keys take. */
+  public long pinnedBytes() {
+    return pinned.heapBytes();
   }
 
   /** What {@link #memoryBytes} never exceeds, whatever the stream. */

@@ -29,9 +29,18 @@ record KeyHash(long base, long perByte, Pair first, Pair second, Pair last, Pair
 
   /** Hashes a key in the caller's buffer. */
   int of(byte[] key, int offset, int length) {
-    long[] words = new long[KeyWords.MAX_WORDS];
-    KeyWords.pack(key, offset, length, 1, words, 0);
-    return of(words, 0);
+    long sum =
+        head(
+            length,
+            KeyWords.first(key, offset, length),
+            KeyWords.second(key, offset, length),
+            KeyWords.last(key, offset, length));
+    if (KeyWords.hasTail(length)) {
+      for (int i = 0; i < KeyWords.tailWords(length); i++) {
+        sum += tail[i].share(KeyWords.tail(key, offset, i));
+      }
+    }
+    return finish(sum);
   }
 
   /** Hashes a key that {@link KeyWords} has packed. */

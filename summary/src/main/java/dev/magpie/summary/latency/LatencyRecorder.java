@@ -1,6 +1,7 @@
 package dev.magpie.summary.latency;
 
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It starts under 250 bytes. At the default settings no order of values takes it past 126 KB
  * plus 1.6 bytes a value, nor past 1.6 MB for a million values, or 7 MB for 30 million.
+ *
+ * <p>If it is allowed {@link BlindCells}, those take most values of a long stream before the buffer.
  */
 public final class LatencyRecorder {
   /** No value raises {@link #reservedBytes} by more. */
   public static final int MAX_BYTES_PER_VALUE = 10;
 
+  /** A recorder asks for its cells when it has so many values. */
+  public static final int VALUES_BEFORE_CELLS = 2048;
+
+  /** What its cells add to a recorder and to its summary as bytes, beyond what it has reserved. */
+  public static final int CELL_BYTES = 2 * BlindCells.HEAP_BYTES;
+
   static final int BATCH = 16_384;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** Fewer values leave most cells heavy, and are quicker to sort. */
   private static final int MIN_UNSORTED = 4096;
@@ -40,12 +51,29 @@ public final class LatencyRecorder {
   /** Bits 32 to 39 of the pending values. Absent unless one has lasted over 71 minutes. */
   private byte @Nullable [] highBits;
 
+  private final BooleanSupplier mayHaveCells;
+  private @Nullable BlindCells cells;
+  // The same cells, while they are worth asking.
+  private @Nullable BlindCells open;
+  private long blind;
+  // The cells know of so many of the pending values.
+  private int noted;
+  // The count at which the cells are made or get more room, and the blind values at the last such.
+  private long due = VALUES_BEFORE_CELLS;
+  private long blindAtGrant;
+
   public LatencyRecorder() {
     this(LatencySettings.DEFAULT);
   }
 
   public LatencyRecorder(LatencySettings settings) {
+    this(settings, () -> false);
+  }
+
+  /** {@code mayHaveCells} is asked at most once, at {@link #VALUES_BEFORE_CELLS} values. */
+  public LatencyRecorder(LatencySettings settings, BooleanSupplier mayHaveCells) {
     this.settings = settings;
+    this.mayHaveCells = mayHaveCells;
   }
 
   /**
@@ -54,17 +82,45 @@ public final class LatencyRecorder {
    * @throws IllegalArgumentException if it is outside [0, 2^40); nothing is recorded then
    */
   public void add(long micros) {
-    if (pending == lowBits.length) {
-      makeRoom();
+    if (open != null && micros >>> Integer.SIZE == 0 && open.take(micros)) {
+      blind++;
+    } else {
+      if (pending == lowBits.length) {
+        makeRoom();
+      }
+      if (micros >>> Integer.SIZE != 0) {
+        keepHighBits(micros);
+      }
+      lowBits[pending++] = (int) micros;
     }
-    if (micros >>> Integer.SIZE != 0) {
-      keepHighBits(micros);
+    if (count() == due) {
+      grant();
     }
-    lowBits[pending++] = (int) micros;
   }
 
-  /** Has the effect of adding these values one by one. They are unsigned. */
+  /**
+   * Has the effect of adding these values one by one. They are unsigned, and may be overwritten.
+   */
   public void addAll(int[] micros, int from, int to) {
+    while (from < to) {
+      int end = from + (int) Math.min(to - from, due - count());
+      if (open == null) {
+        keep(micros, from, end);
+      } else {
+        // A flush may close the cells, so none may fall before a stretch's last value.
+        end = Math.min(end, from + BATCH + 1 - pending);
+        int left = open.take(micros, from, end);
+        blind += end - left;
+        keep(micros, from, left);
+      }
+      if (count() == due) {
+        grant();
+      }
+      from = end;
+    }
+  }
+
+  private void keep(int[] micros, int from, int to) {
     while (from < to) {
       if (pending == lowBits.length) {
         makeRoom();
@@ -77,7 +133,7 @@ public final class LatencyRecorder {
   }
 
   public long count() {
-    return flushed + pending;
+    return flushed + pending + blind;
   }
 
   /** Summarises all values so far. Recording may go on, and goes as if this had not been called. */
@@ -86,18 +142,18 @@ public final class LatencyRecorder {
       return LatencySummary.empty(settings);
     }
     RankRecorder.Batch batch = countPending();
-    Histogram all = ThreadScratch.get().cells.drain();
+    Histogram all = drainWith(cells);
     return new LatencySummary(
         settings,
         count(),
-        settings.keepsRanks() ? ranks().summarize(batch) : RankSummary.EMPTY,
+        settings.keepsRanks() ? ranks().summarize(batch, cells) : RankSummary.EMPTY,
         all);
   }
 
   /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
-    return buffer + ranks().heapBytes() + histogram.heapBytes();
+    return buffer + ranks().heapBytes() + histogram.heapBytes() + (cells == null ? 0 : BlindCells.HEAP_BYTES);
   }
 
   /**
@@ -107,7 +163,7 @@ public final class LatencyRecorder {
    */
   public long reservedBytes() {
     // A buffer is at most half empty, and has 5 bytes for a value.
-    long buffered = MAX_BYTES_PER_VALUE * count();
+    long buffered = MAX_BYTES_PER_VALUE * (flushed + pending);
     if (flushed == 0) {
       return buffered;
     }
@@ -118,7 +174,7 @@ public final class LatencyRecorder {
 
   /** About what one more value adds to {@link #reservedBytes}, on average. */
   public int likelyBytesPerValue() {
-    return flushed == 0 ? MAX_BYTES_PER_VALUE : 1;
+    return flushed == 0 && open == null ? MAX_BYTES_PER_VALUE : 1;
   }
 
   private RankRecorder ranks() {
@@ -135,20 +191,65 @@ public final class LatencyRecorder {
     highBits[pending] = (byte) (micros >>> Integer.SIZE);
   }
 
+  private void grant() {
+    long count = count();
+    due = NEVER;
+    if (count == VALUES_BEFORE_CELLS) {
+      if (highBits == null && mayHaveCells.getAsBoolean()) {
+        cells = new BlindCells(settings, lowBits, pending);
+        open = cells;
+      }
+    } else if (blind - blindAtGrant < count / 16) {
+      // They took under a fifth of the values since the last grant, as when latencies are narrow.
+      open = null;
+    }
+    if (open != null) {
+      notePending(open);
+      open.grant();
+      blindAtGrant = blind;
+      due = count + count / 2;
+    }
+  }
+
+  private void notePending(BlindCells in) {
+    if (highBits == null) {
+      in.noteKept(lowBits, noted, pending);
+    }
+    noted = pending;
+  }
+
+  /** Takes the histogram out of the thread's cells, with these added. */
+  private Histogram drainWith(@Nullable BlindCells more) {
+    CellCounts sum = ThreadScratch.get().cells;
+    if (more != null && settings.keepsHistogram()) {
+      more.addTo(sum);
+    }
+    return sum.drain();
+  }
+
   private void makeRoom() {
     if (pending < BATCH) {
       lowBits = Arrays.copyOf(lowBits, 2 * pending);
       highBits = highBits == null ? null : Arrays.copyOf(highBits, 2 * pending);
       return;
     }
+    if (open != null) {
+      notePending(open);
+    }
     RankRecorder.Batch batch = countPending();
-    histogram = ThreadScratch.get().cells.drain();
+    boolean retired = false;
     if (settings.keepsRanks()) {
       ranks = ranks();
-      ranks.add(batch);
+      retired = ranks.add(batch, cells);
+    }
+    histogram = drainWith(retired ? cells : null);
+    if (retired) {
+      cells = null;
+      open = null;
     }
     flushed += pending;
     pending = 0;
+    noted = 0;
     highBits = null;
   }
 

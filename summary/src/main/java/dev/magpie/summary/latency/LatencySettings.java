@@ -39,6 +39,11 @@ public record LatencySettings(double rankError, Parts parts) {
     return shareOfError(0.25);
   }
 
+  /** What {@link BlindCells} may add to the error of a chain, and still stay within tier 1. */
+  int errorForBlindCells() {
+    return shareOfError(0.125);
+  }
+
   /** The error that a recorder's tier compresses to: 1/2, 2/3, 3/4, ... of ε. */
   int errorOfTier(int tier) {
     return shareOfError((tier + 1.0) / (tier + 2));

@@ -2,6 +2,7 @@ package dev.magpie.summary.latency;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds batches into a {@link RankSummary}, in memory that no input order can blow up.
@@ -34,16 +35,26 @@ final class RankRecorder {
     this.maxChainSize = (int) (80 / settings.rankError());
   }
 
-  void add(Batch batch) {
+  /** Returns whether the chain has retired. It then takes the cells' values with it. */
+  boolean add(Batch batch, @Nullable BlindCells cells) {
     chain = batch.addTo(chain, settings.errorOfTier(0));
-    if (chain.size() > maxChainSize) {
-      retire(chain);
+    boolean isFull = chain.size() > maxChainSize;
+    if (isFull) {
+      retire(cells == null ? chain : cells.addTo(chain));
       chain = RankSummary.EMPTY;
     }
+    return isFull;
   }
 
-  /** All that was added and one more batch, which may be empty and is not kept. */
-  RankSummary summarize(Batch batch) {
+  /**
+   * All that was added and one more batch, which may be empty and is not kept.
+   *
+   * @param cells only if no chain has retired
+   */
+  RankSummary summarize(Batch batch, @Nullable BlindCells cells) {
+    if (cells != null) {
+      return cells.addTo(batch.addTo(chain, settings.errorOfTier(0)));
+    }
     if (tiers.isEmpty()) {
       return batch.addTo(chain, settings.errorOfTier(1));
     }

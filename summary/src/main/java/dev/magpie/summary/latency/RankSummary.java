@@ -185,6 +185,25 @@ final class RankSummary {
     return finish(out, at + STRIDE, count, Math.max(joinError, Math.max(error, other.error)));
   }
 
+  /** Writes a step for {@link #plusLoose}, and returns where the next one goes. */
+  static int putStep(long[] steps, int at, long start, long least, long most) {
+    steps[at + START] = start;
+    steps[at + LEAST] = least;
+    steps[at + MOST] = most;
+    return at + STRIDE;
+  }
+
+  /**
+   * Adds true steps of so many values, which all lie between this one's minimum and maximum. They
+   * need not be tight or rise strictly, if only the sum is tight for the target.
+   *
+   * @param loose has room for one more step at {@code end}
+   */
+  RankSummary plusLoose(long[] loose, int end, long count, int target) {
+    putStep(loose, end, BELOW_ALL, count, count);
+    return plus(new RankSummary(Arrays.copyOf(loose, end + STRIDE), 0), target);
+  }
+
   /** Closes the staircase with the step below the minimum. */
   private static RankSummary finish(long[] out, int at, long count, int error) {
     out[at + START] = BELOW_ALL;

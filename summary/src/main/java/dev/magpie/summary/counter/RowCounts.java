@@ -1,0 +1,91 @@
+package dev.magpie.summary.counter;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts keys for one row of tables, or for the part of a row that lies in a group. The keys of a
+ * <i>pinned</i> list are counted in an array, however they come, and no table sees them again. The
+ * summaries depend on the order of the counts alone, and not on when it is settled. Not
+ * thread-safe.
+ */
+public final class RowCounts {
+  private final List<CounterTable> tables;
+  private final CountQueue[] queues;
+  private final int firstColumn;
+  private final KeyList.Placement placement;
+  private final int mostLists;
+  private final List<PinnedList> pinned = new ArrayList<>();
+  private long pinnedBytes;
+
+  /**
+   * @param tables those of consecutive columns, from {@code firstColumn}
+   * @param mostLists so many are pinned. It must be 0 unless the row is whole
+   */
+  public RowCounts(
+      List<CounterTable> tables, int firstColumn, KeyList.Placement placement, int mostLists) {
+    this.tables = List.copyOf(tables);
+    this.queues = tables.stream().map(CountQueue::new).toArray(CountQueue[]::new);
+    this.firstColumn = firstColumn;
+    this.placement = placement;
+    this.mostLists = mostLists;
+  }
+
+  /** Counts so many events of a key of 1 to 128 bytes. */
+  public void add(byte[] key, int offset, int length, int events) {
+    if (!pinned.isEmpty()) {
+      int hash = KeyHash.SECRET.of(key, offset, length);
+      for (int i = 0; i < pinned.size(); i++) {
+        if (pinned.get(i).add(hash, key, offset, length, events)) {
+          return;
+        }
+      }
+    }
+    queues[placement.columnOf(key, offset, length) - firstColumn].add(key, offset, length, events);
+  }
+
+  /**
+   * Pins the list, and returns its counts by rank for the caller to raise. They have one place
+   * more, which counts for nothing. Null if too many lists are pinned already.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public long @Nullable [] countsOf(KeyList keys) {
+    for (int i = 0; i < pinned.size(); i++) {
+      if (pinned.get(i).keys == keys) {
+        return pinned.get(i).counts;
+      }
+    }
+    if (pinned.size() == mostLists) {
+      return null;
+    }
+    release();
+    PinnedList list = new PinnedList(keys, pinned, tables);
+    pinned.add(list);
+    pinnedBytes += list.heapBytes() + list.listedBytes();
+    return list.counts;
+  }
+
+  /** Gives the tables the counts that wait for them, and gives up the memory in which they did. */
+  public void release() {
+    for (CountQueue queue : queues) {
+      queue.release();
+    }
+  }
+
+  /** Makes the tables tell of all counts so far, the pinned ones too, until the next one comes. */
+  public void settle() {
+    release();
+    if (!pinned.isEmpty()) {
+      List<PinnedKeys> byColumn = PinnedKeys.of(pinned, tables.size());
+      for (int column = 0; column < tables.size(); column++) {
+        tables.get(column).listAlso(byColumn.get(column));
+      }
+    }
+  }
+
+  /** An upper bound on what the pinned lists take, here and in a summary. */
+  public long pinnedBytes() {
+    return pinnedBytes;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.magpie.summary.latency;
+
+/**
+ * Takes most values of a long stream by raising a counter, and forgets where in its cell each one
+ * lay. It does so only while the values above a cell allow that much rank error. That allowance
+ * never shrinks, so no later value can break a bound. The values that find no room stay with the
+ * recorder, and are called <i>kept</i>. Not thread-safe.
+ *
+ * <p>Invariant: a cell's count is at most {@code errorOfTier(1)} times the counts of the cells
+ * above it, plus {@code errorForBlindCells()} times the kept values above it.
+ */
+final class BlindCells {
+  private static final int OCTAVE_BITS = 9;
+
+  /** Eight octaves. */
+  private static final int COUNT = 8 << OCTAVE_BITS;
+
+  /** Latencies have a long tail, so more of the cells lie above the typical value. */
+  private static final int BELOW_TYPICAL = 3 << OCTAVE_BITS;
+
+  static final int HEAP_BYTES = 200 + (2 * Character.BYTES + Integer.BYTES) * COUNT;
+
+  private final LatencySettings settings;
+  private final int firstCell;
+
+  // By cell, from the first. One more place stands for all other cells, and never has room.
+  private final char[] room = new char[COUNT + 1];
+  // A cell's count is what it was granted, less its room.
+  private final int[] granted = new int[COUNT];
+  // No more than the kept values. The last place is for all higher cells.
+  private final char[] kept = new char[COUNT + 1];
+
+  /** Lies around these unsigned kept values, but above the least, so the minimum stays exact. */
+  BlindCells(LatencySettings settings, int[] values, int size) {
+    this.settings = settings;
+    int lowest = Integer.MAX_VALUE;
+    long sum = 0;
+    for (int i = 0; i < size; i++) {
+      int cell = Cells.of(Integer.toUnsignedLong(values[i]), OCTAVE_BITS);
+      lowest = Math.min(lowest, cell);
+      sum += cell;
+    }
+    firstCell = Math.max(lowest + 1, (int) (sum / size) - BELOW_TYPICAL);
+  }
+
+  /** Whether it has counted the value. */
+  boolean take(long value) {
+    int place = placeOf(value);
+    int free = room[place];
+    room[place] = (char) Math.max(0, free - 1);
+    return free > 0;
+  }
+
+  /**
+   * Counts what it can of these values. Moves the others to the front, and returns where they end.
+   */
+  int take(int[] values, int from, int to) {
+    char[] free = room;
+    int left = from;
+    for (int i = from; i < to; i++) {
+      int value = values[i];
+      int place = placeOf(Integer.toUnsignedLong(value));
+      int after = free[place] - 1;
+      int isFull = after >>> 31;
+      free[place] = (char) (after + isFull);
+      values[left] = value;
+      left += isFull;
+    }
+    return left;
+  }
+
+  /** Notes kept values, each at most once. They are unsigned. */
+  void noteKept(int[] values, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int place = Math.min(Cells.of(Integer.toUnsignedLong(values[i]), OCTAVE_BITS) - firstCell, COUNT);
+      if (place >= 0 && kept[place] < Character.MAX_VALUE) {
+        kept[place]++;
+      }
+    }
+  }
+
+  /** Gives each cell the room that the values so far allow it. */
+  void grant() {
+    long ofCounted = settings.errorOfTier(1);
+    long ofKept = settings.errorForBlindCells();
+    // In units of RankSummary.ERROR_UNIT. It stops where the counts would overflow.
+    long allowance = ofKept * kept[COUNT];
+    for (int place = COUNT - 1; place >= 0; place--) {
+      int count = granted[place] - room[place];
+      int free = (int) Math.min((allowance >>> 30) - count, Character.MAX_VALUE);
+      room[place] = (char) free;
+      granted[place] = count + free;
+      allowance = Math.min(allowance + ofCounted * count + ofKept * kept[place], 1L << 60);
+    }
+  }
+
+  /** Each of these cells lies within one of the histogram's. */
+  void addTo(CellCounts histogram) {
+    for (int place = 0; place < COUNT; place++) {
+      int count = granted[place] - room[place];
+      if (count > 0) {
+        histogram.add(Cells.of(lowest(place)), count);
+      }
+    }
+  }
+
+  /**
+   * The staircase of all values, with the error {@code errorOfTier(1)}.
+   *
+   * @param keptValues has at least those that were noted, and at most the error {@code
+   *     errorOfTier(0)}
+   */
+  RankSummary addTo(RankSummary keptValues) {
+    long[] steps = new long[3 * (COUNT + 2)];
+    int at = 0;
+    long above = 0;
+    boolean followsGap = true;
+    for (int place = COUNT - 1; place >= 0; place--) {
+      int count = granted[place] - room[place];
+      if (count > 0) {
+        if (followsGap) {
+          at = RankSummary.putStep(steps, at, lowest(place + 1), above, above);
+        }
+        at = RankSummary.putStep(steps, at, lowest(place), above, above + count);
+        above += count;
+      }
+      followsGap = count == 0;
+    }
+    return keptValues.plusLoose(steps, at, above, settings.errorOfTier(1));
+  }
+
+  private long lowest(int place) {
+    return Cells.lowest(firstCell + place, OCTAVE_BITS);
+  }
+
+  private int placeOf(long value) {
+    return Math.min((Cells.of(value, OCTAVE_BITS) - firstCell) & Integer.MAX_VALUE, COUNT);
+  }
+}
