@@ -113,11 +113,6 @@ public final class ShardRecorder {
     return counters.reservedBytes();
   }
 
-  /** About what one more event would reserve in the table. */
-  public int likelyBytesFor(byte[] merchant, int offset, int length) {
-    return counters.likelyBytesFor(merchant, offset, length);
-  }
-
   /** What a second round can still ask after the seal. It holds no latencies. */
   public ShardTable table() {
     return new ShardTable(counters, shard % settings.columns(), settings.columns());

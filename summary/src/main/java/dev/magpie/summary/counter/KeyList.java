@@ -35,22 +35,29 @@ public final class KeyList {
   private static final int FILTER_BITS_PER_KEY = 16;
 
   private final Keys keys;
-  private final char[] columns;
+  private final int columns;
+  private final char[] columnOf;
   private final long[] filter;
 
-  public KeyList(Keys keys, Placement placement) {
+  public KeyList(Keys keys, int columns, Placement placement) {
     this.keys = keys;
-    columns = new char[keys.size()];
+    this.columns = columns;
+    columnOf = new char[keys.size()];
     filter = new long[Integer.highestOneBit(2 * keys.size() * FILTER_BITS_PER_KEY / Long.SIZE | 1)];
-    for (int rank = 0; rank < columns.length; rank++) {
-      columns[rank] = (char) placement.columnOf(bytes(), offsetOf(rank), lengthOf(rank));
+    for (int rank = 0; rank < columnOf.length; rank++) {
+      columnOf[rank] = (char) placement.columnOf(bytes(), offsetOf(rank), lengthOf(rank));
       int hash = hashOf(rank, KeyHash.SECRET);
       filter[wordOf(hash)] |= 1L << hash;
     }
   }
 
+  /** Among how many its keys were placed. */
+  public int columns() {
+    return columns;
+  }
+
   int size() {
-    return columns.length;
+    return columnOf.length;
   }
 
   byte[] bytes() {
@@ -66,7 +73,7 @@ public final class KeyList {
   }
 
   int columnOf(int rank) {
-    return columns[rank];
+    return columnOf[rank];
   }
 
   byte[] keyOf(int rank) {

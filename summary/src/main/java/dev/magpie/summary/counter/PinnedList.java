@@ -21,7 +21,7 @@ final class PinnedList {
 
   final KeyList keys;
 
-  /** By rank. The one place more takes what callers want to discard without a branch. */
+  /** By rank. The one place more takes what is to be discarded without a branch. */
   final long[] counts;
 
   // By rank, the counts of the home's list and its rank there. Empty if each rank is a home.

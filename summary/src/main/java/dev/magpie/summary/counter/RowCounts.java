@@ -34,23 +34,44 @@ public final class RowCounts {
 
   /** Counts so many events of a key of 1 to 128 bytes. */
   public void add(byte[] key, int offset, int length, int events) {
-    if (!pinned.isEmpty()) {
-      int hash = KeyHash.SECRET.of(key, offset, length);
-      for (int i = 0; i < pinned.size(); i++) {
-        if (pinned.get(i).add(hash, key, offset, length, events)) {
-          return;
-        }
+    if (!addPinned(key, offset, length, events)) {
+      queues[placement.columnOf(key, offset, length) - firstColumn].add(key, offset, length, events);
+    }
+  }
+
+  private boolean addPinned(byte[] key, int offset, int length, int events) {
+    int hash = pinned.isEmpty() ? 0 : KeyHash.SECRET.of(key, offset, length);
+    for (int i = 0; i < pinned.size(); i++) {
+      if (pinned.get(i).add(hash, key, offset, length, events)) {
+        return true;
       }
     }
-    queues[placement.columnOf(key, offset, length) - firstColumn].add(key, offset, length, events);
+    return false;
   }
 
   /**
-   * Pins the list, and returns its counts by rank for the caller to raise. They have one place
-   * more, which counts for nothing. Null if too many lists are pinned already.
+   * Counts an event for each of these ranks, and pins the list if it is new. A rank beyond the list
+   * counts for nothing.
    */
+  public void addListed(KeyList keys, int[] ranks, int size) {
+    long[] counts = countsOf(keys);
+    int beyond = keys.size();
+    if (counts != null) {
+      for (int i = 0; i < size; i++) {
+        counts[Math.min(ranks[i], beyond)]++;
+      }
+      return;
+    }
+    for (int i = 0; i < size; i++) {
+      if (ranks[i] < beyond) {
+        add(keys.bytes(), keys.offsetOf(ranks[i]), keys.lengthOf(ranks[i]), 1);
+      }
+    }
+  }
+
+  /** Null if too many other lists are pinned. */
   @SuppressWarnings("ReferenceEquality")
-  public long @Nullable [] countsOf(KeyList keys) {
+  private long @Nullable [] countsOf(KeyList keys) {
     for (int i = 0; i < pinned.size(); i++) {
       if (pinned.get(i).keys == keys) {
         return pinned.get(i).counts;
@@ -82,6 +103,13 @@ public final class RowCounts {
         tables.get(column).listAlso(byColumn.get(column));
       }
     }
+  }
+
+  /** About what one more event of the key would add to the tables' memory. */
+  public int likelyBytesFor(byte[] key, int offset, int length) {
+    return addPinned(key, offset, length, 0)
+        ? 0
+        : tables.get(placement.columnOf(key, offset, length) - firstColumn).likelyBytesFor(key, offset, length);
   }
 
   /** An upper bound on what the pinned lists take, here and in a summary. */
