@@ -76,7 +76,9 @@ public final class GroupFold {
   public LatencyRecorder region(String name) {
     LatencyRecorder recorder = shared.get(name);
     if (recorder == null) {
-      recorder = new LatencyRecorder(settings.latency(), () -> ++regionsWithCells <= MAX_REGIONS_WITH_CELLS);
+      recorder =
+          new LatencyRecorder(
+              settings.latency(), () -> ++regionsWithCells <= MAX_REGIONS_WITH_CELLS);
       shared.put(ShardRecorder.wellFormed(name), recorder);
     }
     return recorder;

@@ -71,7 +71,9 @@ public final class RegionTallies {
     return region;
   }
 
-  /** Takes the merchants of the events of this kind. They reach the suspects by {@link #release}. */
+  /**
+   * Takes the merchants of the events of this kind. They reach the suspects by {@link #release}.
+   */
   public CountQueue merchants(Kind kind) {
     return kind == Kind.SLOW ? slowMerchants : failedMerchants;
   }

@@ -95,7 +95,10 @@ public final class KeyList {
   }
 
   long heapBytes() {
-    return 100 + keys.heapBytes() + (long) Character.BYTES * size() + (long) Long.BYTES * filter.length;
+    return 100
+        + keys.heapBytes()
+        + (long) Character.BYTES * size()
+        + (long) Long.BYTES * filter.length;
   }
 
   private int wordOf(int hash) {

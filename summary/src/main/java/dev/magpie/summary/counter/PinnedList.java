@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * The counts of one list's keys in one row of tables. Not thread-safe.
  *
- * <p>A key may have a rank in several lists, and be counted under each. Its <i>home</i> is its
- * rank in the earliest of them.
+ * <p>A key may have a rank in several lists, and be counted under each. Its <i>home</i> is its rank
+ * in the earliest of them.
  *
  * <p>Invariant: after {@link #moveHome}, a key was seen between its home's count and that plus what
  * its home missed. No table holds it, or gets any more of its events.

@@ -35,7 +35,8 @@ public final class RowCounts {
   /** Counts so many events of a key of 1 to 128 bytes. */
   public void add(byte[] key, int offset, int length, int events) {
     if (!addPinned(key, offset, length, events)) {
-      queues[placement.columnOf(key, offset, length) - firstColumn].add(key, offset, length, events);
+      queues[placement.columnOf(key, offset, length) - firstColumn].add(
+          key, offset, length, events);
     }
   }
 
@@ -109,7 +110,9 @@ public final class RowCounts {
   public int likelyBytesFor(byte[] key, int offset, int length) {
     return addPinned(key, offset, length, 0)
         ? 0
-        : tables.get(placement.columnOf(key, offset, length) - firstColumn).likelyBytesFor(key, offset, length);
+        : tables
+            .get(placement.columnOf(key, offset, length) - firstColumn)
+            .likelyBytesFor(key, offset, length);
   }
 
   /** An upper bound on what the pinned lists take, here and in a summary. */

@@ -72,7 +72,8 @@ final class BlindCells {
   /** Notes kept values, each at most once. They are unsigned. */
   void noteKept(int[] values, int from, int to) {
     for (int i = from; i < to; i++) {
-      int place = Math.min(Cells.of(Integer.toUnsignedLong(values[i]), OCTAVE_BITS) - firstCell, COUNT);
+      int place =
+          Math.min(Cells.of(Integer.toUnsignedLong(values[i]), OCTAVE_BITS) - firstCell, COUNT);
       if (place >= 0 && kept[place] < Character.MAX_VALUE) {
         kept[place]++;
       }

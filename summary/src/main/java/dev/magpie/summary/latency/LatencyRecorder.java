@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It starts under 250 bytes. At the default settings no order of values takes it past 126 KB
  * plus 1.6 bytes a value, nor past 1.6 MB for a million values, or 7 MB for 30 million.
  *
- * <p>If it is allowed {@link BlindCells}, those take most values of a long stream before the buffer.
+ * <p>If it is allowed {@link BlindCells}, those take most values of a long stream before the
+ * buffer.
  */
 public final class LatencyRecorder {
   /** No value raises {@link #reservedBytes} by more. */
@@ -153,7 +154,10 @@ public final class LatencyRecorder {
   /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
-    return buffer + ranks().heapBytes() + histogram.heapBytes() + (cells == null ? 0 : BlindCells.HEAP_BYTES);
+    return buffer
+        + ranks().heapBytes()
+        + histogram.heapBytes()
+        + (cells == null ? 0 : BlindCells.HEAP_BYTES);
   }
 
   /**

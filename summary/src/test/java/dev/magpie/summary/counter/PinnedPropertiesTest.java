@@ -28,7 +28,8 @@ class PinnedPropertiesTest {
       this.names = names;
       bytes = new byte[names.size() * CounterTable.MAX_KEY_BYTES];
       for (String name : names) {
-        System.arraycopy(name.getBytes(ISO_8859_1), 0, bytes, offsetOf(ranks.size()), name.length());
+        System.arraycopy(
+            name.getBytes(ISO_8859_1), 0, bytes, offsetOf(ranks.size()), name.length());
         ranks.put(name, ranks.size());
       }
     }
@@ -95,7 +96,8 @@ class PinnedPropertiesTest {
       int[] all = IntStream.range(0, columns).toArray();
       CounterSummary summary =
           CounterSummary.merge(
-              CounterTable.summarizeDisjoint(tables, all, columns, keep, keepTogether), keepTogether);
+              CounterTable.summarizeDisjoint(tables, all, columns, keep, keepTogether),
+              keepTogether);
       return CounterSummary.fromBytes(summary.toBytes());
     }
 

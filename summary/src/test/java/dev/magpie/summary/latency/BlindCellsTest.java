@@ -69,7 +69,10 @@ class BlindCellsTest {
     long[] values = new long[2 * zoom.length];
     for (int i = 0; i < values.length; i++) {
       // The zoom lies above the cells, which meanwhile go on taking half of the values.
-      values[i] = i % 2 == 0 || i < 4096 ? Streams.ordinary(8_000, random) : zoom[i / 2] - least + 9_000_000;
+      values[i] =
+          i % 2 == 0 || i < 4096
+              ? Streams.ordinary(8_000, random)
+              : zoom[i / 2] - least + 9_000_000;
     }
     LatencySummary summary = check(LatencySettings.DEFAULT, values, random);
     assertThat(summary.rankError()).isGreaterThan(0.014);

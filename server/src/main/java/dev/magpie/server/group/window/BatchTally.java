@@ -11,8 +11,6 @@ import java.util.function.ToLongFunction;
 
 /** Records the latencies and flags of those events of one batch that count in one window. */
 final class BatchTally {
-  private static final long MAX_UNSIGNED_INT = 0xFFFF_FFFFL;
-
   private final RegionTallies window;
   private final BatchView batch;
   private final List<String> names;
@@ -51,9 +49,8 @@ final class BatchTally {
     int[] regionOf = events.roamingRegions();
     int taken = 0;
     for (int i = 0; i < events.roamingCount(); i++) {
-      long latencyUs = batch.latenciesUs[roaming[i]];
-      if (latencyUs != BatchView.LEFT_OUT) {
-        addOne(regionOf(regionOf[i]), roaming[i], latencyUs);
+      if (batch.counts(roaming[i])) {
+        addOne(regionOf(regionOf[i]), roaming[i]);
         batch.latenciesUs[roaming[i]] = BatchView.LEFT_OUT;
         taken++;
       }
@@ -63,26 +60,26 @@ final class BatchTally {
 
   /** One pass picks out the usual events. The recorder gets all values in the events' order. */
   private void addRest(Region home) {
-    long[] latenciesUs = batch.latenciesUs;
+    int[] usual = batch.latenciesUs;
     int size = batch.events.size();
-    int[] usual = batch.memory.values(size);
-    long mostUsualUs = Math.min(home.slowUs(), MAX_UNSIGNED_INT);
+    int mostUsualUs = (int) Math.min(home.slowUs(), BatchView.LONG - 1);
     int count = 0;
     for (int i = 0; i < size; i++) {
-      long latencyUs = latenciesUs[i];
+      int latencyUs = usual[i];
       if (latencyUs > mostUsualUs) {
         home.latencies().addAll(usual, 0, count);
         count = 0;
-        addOne(home, i, latencyUs);
+        addOne(home, i);
       } else {
-        usual[count] = (int) latencyUs;
-        count += (int) (~latencyUs >>> 63);
+        usual[count] = latencyUs;
+        count += ~latencyUs >>> 31;
       }
     }
     home.latencies().addAll(usual, 0, count);
   }
 
-  private void addOne(Region region, int event, long latencyUs) {
+  private void addOne(Region region, int event) {
+    long latencyUs = batch.latencyUsOf(event);
     region.latencies().add(latencyUs);
     if (latencyUs > region.slowUs()) {
       slow++;
@@ -102,8 +99,7 @@ final class BatchTally {
       window.addSampled();
     }
     if ((flags & EventFlags.DOUBTFUL) != 0) {
-      long latencyUs = batch.events.latenciesUs()[event];
-      window.addDoubt(region, batch.merchantOf(event), source, latencyUs, hasFailed);
+      window.addDoubt(region, batch.merchantOf(event), source, batch.latencyUsOf(event), hasFailed);
     }
   }
 

@@ -15,18 +15,21 @@ import java.util.Arrays;
  * working memory, and is valid until the next one is made.
  */
 final class BatchView {
+  /** Stands for this latency and all longer ones. */
+  static final int LONG = Integer.MAX_VALUE;
+
   /** The latency of an event that is left out. */
-  static final long LEFT_OUT = -1;
+  static final int LEFT_OUT = -1;
 
   /** Its merchant. No list has this rank. */
   private static final int NOBODY = DecodedEvents.OWN - 1;
 
-  final Scratch memory = Scratch.ofThisThread();
+  private final Scratch memory = Scratch.ofThisThread();
   final DecodedEvents events;
   final NameList list;
 
   /** A copy, which may be changed. */
-  final long[] latenciesUs;
+  final int[] latenciesUs;
 
   private int[] merchants;
   private int counted;
@@ -36,8 +39,20 @@ final class BatchView {
     this.list = list;
     counted = events.size();
     merchants = events.merchants();
-    latenciesUs = memory.longs(counted);
-    System.arraycopy(events.latenciesUs(), 0, latenciesUs, 0, counted);
+    latenciesUs = memory.values(counted);
+    int[] small = events.smallLatenciesUs();
+    if (small != null) {
+      System.arraycopy(small, 0, latenciesUs, 0, counted);
+    }
+    for (int i = 0; small == null && i < counted; i++) {
+      latenciesUs[i] = (int) Math.min(events.latenciesUs()[i], LONG);
+    }
+  }
+
+  /** Whatever has become of the copy. */
+  long latencyUsOf(int event) {
+    int[] small = events.smallLatenciesUs();
+    return small == null ? events.latenciesUs()[event] : small[event];
   }
 
   /** At most once for an event. */
@@ -68,7 +83,7 @@ final class BatchView {
   void addSpeltTo(RowCounts row) {
     int own = events.ownCount();
     // By name, after one place for all other events.
-    int[] counts = memory.values(own + 1);
+    long[] counts = memory.longs(own + 1);
     boolean eachOnce = counted == events.size() && events.repeatedCount() == 0;
     Arrays.fill(counts, 0, own + 1, eachOnce ? 1 : 0);
     for (int i = 0, size = eachOnce ? 0 : events.size(); i < size; i++) {
@@ -78,7 +93,8 @@ final class BatchView {
     int[] names = events.ownNames();
     for (int name = 0; name < own; name++) {
       if (counts[name + 1] > 0) {
-        row.add(bytes, Slice.offset(names[name]), Slice.length(names[name]), counts[name + 1]);
+        row.add(
+            bytes, Slice.offset(names[name]), Slice.length(names[name]), (int) counts[name + 1]);
       }
     }
   }

@@ -1,8 +1,10 @@
 package dev.magpie.server.group.window;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.CodedEvents;
 import dev.magpie.protocol.Names;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterTable;
@@ -36,19 +38,34 @@ public final class WindowCharge {
 
     /** If every event has a new merchant. */
     static Growth atWorst(long events, long nameBytes, Collection<String> regions) {
-      long badBytes = SuspectRecorder.bytesForMerchants(events, nameBytes);
+      long badBytes =
+          SuspectRecorder.bytesForMerchants(events, nameBytes) + queued(events, nameBytes);
       return new Growth(events, bytesForKeys(events, nameBytes), badBytes, badBytes, regions);
+    }
+
+    /** The same if names may have any length, as listed ones may, and only so many can fail. */
+    static Growth ofAnyNames(long events, long flagged, Collection<String> regions) {
+      Growth worst = atWorst(events, events * Names.MAX_BYTES, regions);
+      long failedBytes = atWorst(flagged, flagged * Names.MAX_BYTES, regions).failedBytes;
+      return new Growth(events, worst.keyBytes, worst.slowBytes, failedBytes, regions);
     }
 
     /** The same for a batch, which tells without a look at its events whether any has failed. */
     public static Growth atWorst(Batch batch) {
+      CodedEvents coded = batch.coded();
+      if (coded != null) {
+        return ofAnyNames(coded.size(), coded.flaggedCount(), batch.regions());
+      }
       Growth worst = atWorst(batch.size(), batch.bytes().length, batch.regions());
       return batch.hasFlags()
           ? worst
           : new Growth(worst.events, worst.keyBytes, worst.slowBytes, 0, worst.regions);
     }
 
-    /** By a look at each event. Only those whose times are counted here add anything. */
+    /**
+     * By a look at each event. Only those whose times are counted here add anything. It holds if no
+     * count is left waiting in a queue.
+     */
     static Growth of(Batch batch, LongPredicate counted) {
       // The keys must be comparable, or names that share a hash code take quadratic time.
       Set<String> merchants = new HashSet<>();
@@ -73,6 +90,11 @@ public final class WindowCharge {
           Math.min(failedBytes, badBytes),
           used);
     }
+
+    /** What so many events add to one queue, which is at most half empty. */
+    private static long queued(long events, long nameBytes) {
+      return Math.min(2 * (CountQueue.ITEM_BYTES * events + nameBytes), CountQueue.MAX_HEAP_BYTES);
+    }
   }
 
   /** A shard's objects, and the first growth of its table. */
@@ -86,6 +108,9 @@ public final class WindowCharge {
 
   private static final long MAX_TABLE_BYTES =
       new CounterTable(CounterTable.DEFAULT_CAPACITY).maxMemoryBytes() + CountQueue.MAX_HEAP_BYTES;
+
+  private static final long MAX_BAD_BYTES =
+      SuspectRecorder.MAX_MERCHANT_BYTES + CountQueue.MAX_HEAP_BYTES;
 
   /** A listed merchant in the sealed part, without its name. */
   private static final int LISTED_BYTES = 72;
@@ -149,6 +174,7 @@ public final class WindowCharge {
         + (sources + Long.signum(growth.events())) * SourceRoll.BYTES_EACH
         + suspectBytesWith(growth, regionCount)
         + latencyBytes
+        + GroupFold.maxCellBytes(events + growth.events(), regionCount)
         + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
         + Math.min(
             (events + growth.events()) * UNPACKED_VALUE_BYTES,
@@ -160,8 +186,8 @@ public final class WindowCharge {
         + regionCount * SuspectRecorder.REGION_BYTES
         + sourceBytes
         + Long.signum(growth.events()) * SuspectRecorder.MAX_SOURCE_BYTES
-        + Math.min(slowBytes + growth.slowBytes(), SuspectRecorder.MAX_MERCHANT_BYTES)
-        + Math.min(failedBytes + growth.failedBytes(), SuspectRecorder.MAX_MERCHANT_BYTES);
+        + Math.min(slowBytes + growth.slowBytes(), MAX_BAD_BYTES)
+        + Math.min(failedBytes + growth.failedBytes(), MAX_BAD_BYTES);
   }
 
   void add(Growth growth, int newRegions) {
@@ -189,23 +215,21 @@ public final class WindowCharge {
    * Lowers the charge to what the shards have reserved, and what the waiting counts may add. No
    * count may wait in a queue.
    *
-   * @param recorderBytes what the latency recorders have reserved
    * @param coming the events that were charged for, and are still on their way to the log
    */
   void measure(
       ShardRecorder[] recorded,
       MerchantCounts counts,
       SuspectRecorder suspects,
-      long recorderBytes,
-      Set<String> usedRegions,
+      GroupFold fold,
+      long recordedEvents,
       int seenSources,
       long coming) {
-    long seenEvents = coming + counts.waitingEvents();
+    Set<String> usedRegions = fold.regions();
     long seenKeyBytes = counts.waitingBytes() + bytesForKeys(coming, coming * Names.MAX_BYTES);
-    long seenLatencyBytes = recorderBytes + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
+    long seenLatencyBytes = fold.reservedBytes() + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
     long listBytes = 0;
     for (ShardRecorder shard : recorded) {
-      seenEvents += shard.events();
       seenKeyBytes += shard.reservedTableBytes();
       listBytes += LISTED_BYTES * shard.keyCount() + shard.keyBytes();
     }
@@ -214,12 +238,12 @@ public final class WindowCharge {
     }
     spareNameBytes =
         usedRegions.stream().mapToLong(name -> 4L * (Names.MAX_BYTES - name.length())).sum();
-    events = Math.min(events, seenEvents);
+    events = Math.min(events, recordedEvents + coming);
     sources = Math.min(sources, seenSources + coming);
     keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, maxListBytes));
     sourceBytes =
         Math.min(sourceBytes, suspects.sourceBytes() + coming * SuspectRecorder.MAX_SOURCE_BYTES);
-    long comingBytes = SuspectRecorder.bytesForMerchants(coming, coming * Names.MAX_BYTES);
+    long comingBytes = Growth.ofAnyNames(coming, 0, Set.of()).slowBytes();
     slowBytes = Math.min(slowBytes, suspects.reservedMerchantBytes(Kind.SLOW) + comingBytes);
     failedBytes = Math.min(failedBytes, suspects.reservedMerchantBytes(Kind.FAILED) + comingBytes);
     latencyBytes = Math.min(latencyBytes, seenLatencyBytes);

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
@@ -21,14 +23,21 @@ import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.RegionTallies;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
+import dev.magpie.summary.counter.KeyList;
+import dev.magpie.summary.counter.RowCounts;
+import dev.magpie.summary.suspect.Outcomes;
 import dev.magpie.summary.suspect.SuspectRecorder;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
 public final class WindowRecorder {
@@ -45,12 +54,18 @@ public final class WindowRecorder {
   // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
   private boolean measured = true;
+  private boolean shortOfRoom;
   private boolean sealed;
   private long recorded;
   private long redated;
   private long sampled;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
   private final SortedMap<String, Long> failed = new TreeMap<>();
+  private final RegionTallies regions;
+  // By the row's first shard, and by the list's id.
+  private final Map<Integer, RowCounts> rows = new HashMap<>();
+  private final Map<Long, KeyList> lists = new HashMap<>();
+  private long listBytes;
 
   public WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
     this.layout = layout;
@@ -60,6 +75,7 @@ public final class WindowRecorder {
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.fold = new GroupFold(List.of(shards), foldSettings);
     this.counts = new MerchantCounts(layout, firstShard, shards);
+    this.regions = new RegionTallies(fold, suspects, doubts);
     this.charge = new WindowCharge(shards.length);
     this.sources = new SourceRoll(layout);
     this.late = new LateEvents.Recorder(window, layout.windowMs());
@@ -87,8 +103,12 @@ public final class WindowRecorder {
     return sources;
   }
 
-  /** What the batch adds to this window, by a look at each of its events. */
+  /**
+   * What the batch adds to this window, by a look at each of its events. From then on the window
+   * saves memory rather than time, and lets no count wait.
+   */
   public Growth growthOf(Batch batch, OpenWindows open) {
+    shortOfRoom = true;
     return Growth.of(batch, timeMs -> open.place(layout.windowOf(timeMs)) == window);
   }
 
@@ -102,17 +122,15 @@ public final class WindowRecorder {
    * group.
    */
   long likelyBytes(Batch batch, OpenWindows open, int run, int runs) {
-    int rowStart = layout.rowStartOf(batch.id().source()) - firstShard;
+    RowCounts row = rowAt(layout.rowStartOf(batch.id().source()));
     int from = batch.size() * run / runs;
     int to = batch.size() * (run + 1) / runs;
     long bytes = 0;
     for (Batch.Cursor event = batch.cursor(); event.next() && event.index() < to; ) {
       if (event.index() >= from && open.place(layout.windowOf(event.timeMs())) == window) {
-        int offset = event.merchantOffset();
-        int length = event.merchantLength();
         bytes +=
-            shards[rowStart + layout.columnOf(batch.bytes(), offset, length)].likelyBytesFor(
-                    batch.bytes(), offset, length)
+            row.likelyBytesFor(
+                    event.merchantBytes(), event.merchantOffset(), event.merchantLength())
                 + fold.likelyBytesFor(event.region(), WindowCharge.RECORDER_BYTES);
       }
     }
@@ -234,12 +252,109 @@ public final class WindowRecorder {
     }
   }
 
+  /** Whether no event of the region has counted yet, so that an entry must state its limit. */
+  public boolean lacksLimit(String region) {
+    return suspects.limitOf(region) == SuspectRecorder.UNSET;
+  }
+
+  /**
+   * Records those of a batch's events that count in this window, and returns how many. The log
+   * alone decides how, so that everyone who reads it makes the same part.
+   *
+   * @param events are decoded only if some may count
+   * @param list the one that they were coded against
+   * @param regionNames by the events' numbers for them
+   * @param statedSlowUs the limit that the entry states for a region in this window
+   */
+  public int add(
+      GroupEntry entry,
+      BatchHead head,
+      DecodedEvents events,
+      NameList list,
+      List<String> regionNames,
+      ToLongFunction<String> statedSlowUs) {
+    if (head.size() == 0 || !mayCount(head, entry.open())) {
+      return 0;
+    }
+    checkState(!sealed, "window %s got events after its part was made", window);
+    if (coming >= head.size()) {
+      coming -= head.size();
+    } else {
+      // A batch of another term, which nobody here has charged for.
+      charge.add(
+          Growth.ofAnyNames(head.size(), events.flaggedCount(), regionNames),
+          charge.countNew(regionNames));
+    }
+    measured = false;
+    BatchView batch = new BatchView(events, list);
+    if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
+      placeByTime(batch, entry);
+    }
+    if (batch.counted() > 0) {
+      String source = head.id().source();
+      int rowStart = layout.rowStartOf(source);
+      countMerchants(batch, rowAt(rowStart));
+      Outcomes outcomes = new BatchTally(regions, batch, regionNames, statedSlowUs).record(source);
+      if (suspects.addSource(source, !layout.spansGroups(rowStart), outcomes)) {
+        sources.add(source);
+      }
+      recorded += batch.counted();
+    }
+    if (shortOfRoom) {
+      releaseQueues();
+    }
+    return batch.counted();
+  }
+
+  /** Leaves out the events that count in another window, and notes those that are redated. */
+  private void placeByTime(BatchView batch, GroupEntry entry) {
+    boolean recordsLateEvents = entry.format() > Version.PREVIOUS_FORMAT;
+    long[] timesMs = batch.events.timesMs();
+    // Neighbours are mostly of one window, which spares a division.
+    long own = window;
+    long placed = window;
+    for (int i = 0; i < batch.events.size(); i++) {
+      if (timesMs[i] < layout.startOf(own) || timesMs[i] >= layout.endOf(own)) {
+        own = layout.windowOf(timesMs[i]);
+        placed = entry.open().place(own);
+      }
+      if (placed != window) {
+        batch.leaveOut(i);
+      } else if (own != window) {
+        redated++;
+        if (recordsLateEvents && late.add(own)) {
+          late.name(own, batch.merchantOf(i));
+        }
+      }
+    }
+  }
+
+  private void countMerchants(BatchView batch, RowCounts row) {
+    if (batch.list.merchantCount() > 0) {
+      KeyList keys =
+          lists.computeIfAbsent(batch.list.id(), id -> ListedKeys.of(batch.list, layout));
+      listBytes -= row.pinnedBytes();
+      row.addListed(keys, batch.merchants(), batch.events.size());
+      listBytes += row.pinnedBytes();
+    }
+    batch.addSpeltTo(row);
+  }
+
+  private RowCounts rowAt(int rowStart) {
+    return rows.computeIfAbsent(rowStart, start -> fold.newRowCounts(start, layout::columnOf));
+  }
+
+  private void releaseQueues() {
+    rows.values().forEach(RowCounts::release);
+    regions.release();
+  }
+
   /** Lowers the charge as far as it will go. That visits every latency recorder. */
   public void measure() {
     if (!measured) {
       counts.release();
-      charge.measure(
-          shards, counts, suspects, fold.reservedBytes(), fold.regions(), sources.size(), coming);
+      releaseQueues();
+      charge.measure(shards, counts, suspects, fold, recorded, sources.size(), coming);
       measured = true;
     }
   }
@@ -250,9 +365,9 @@ public final class WindowRecorder {
     measured = false;
   }
 
-  /** The charge, and what grows with the group's dictionary and with the late events. */
+  /** The charge, and what grows with the group's lists and with the late events. */
   public long heapBytes() {
-    return charge.bytes() + counts.heapBytes() + late.heapBytes();
+    return charge.bytes() + counts.heapBytes() + listBytes + late.heapBytes();
   }
 
   /** False only if none of the batch's events counts in this window. */
@@ -273,7 +388,7 @@ public final class WindowRecorder {
    */
   public WindowPart seal() {
     sealed = true;
-    return fold(fold::forget);
+    return fold(regions::forget);
   }
 
   /** The same part, but nothing is let go. */
@@ -284,12 +399,15 @@ public final class WindowRecorder {
   private WindowPart fold(Consumer<String> whenFolded) {
     counts.handOver();
     counts.release();
+    rows.values().forEach(RowCounts::settle);
+    regions.release();
+    Failures failures = Failures.sum(List.of(regions.failures(), new Failures(failed)));
     Contribution summaries = fold.seal(window, whenFolded);
     checkState(
         summaries.events() == recorded, "a part has %s of %s events", summaries.events(), recorded);
     return new WindowPart(
         summaries,
-        sources.counts(redated, sampled, new Failures(failed), doubts.summarize()),
+        sources.counts(redated, sampled + regions.sampled(), failures, doubts.summarize()),
         suspects.summarize(),
         late.summarize(),
         0);
