@@ -12,7 +12,10 @@ public sealed interface Outcome {
   /** No event is saved. */
   record Refused(Refusal refusal) implements Outcome {}
 
-  /** No event is saved, and all are sent again in new batches: by region, or in two halves. */
+  /**
+   * No event is saved, and all are sent again in new batches: by region, in two halves, or in one
+   * if their list of names is retired.
+   */
   record Split(Refusal refusal) implements Outcome {}
 
   /**

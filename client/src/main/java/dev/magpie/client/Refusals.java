@@ -1,6 +1,7 @@
 package dev.magpie.client;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.PartialReceipt;
 import dev.magpie.protocol.Refusal;
 import java.util.List;
@@ -21,7 +22,7 @@ final class Refusals {
       return new Outcome.Split(refusal);
     }
     // The refusal for which it was withdrawn did not get here, and may no longer hold.
-    if (Batch.WITHDRAWN.equals(refusal.field())) {
+    if (Batch.WITHDRAWN.equals(refusal.field()) || retiresListOf(batch, refusal)) {
       return new Outcome.Split(refusal);
     }
     boolean withdrawn = Batch.WITHDRAWN_REGIONS.equals(refusal.field());
@@ -38,8 +39,15 @@ final class Refusals {
     return someMayBeGood ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
   }
 
-  /** Halves, or the barred regions and the others, or else a part for each region. */
+  static boolean retiresListOf(SentBatch batch, Refusal refusal) {
+    return Batch.WITHDRAWN_LIST.equals(refusal.field()) && batch.list.id() != NameList.NO_ID;
+  }
+
+  /** One part, or halves, or the barred regions and the others, or else a part for each region. */
   static ToIntFunction<Batch.Cursor> partsAfter(Refusal refusal, int size) {
+    if (Batch.WITHDRAWN_LIST.equals(refusal.field())) {
+      return event -> 0;
+    }
     if (refusal.status() == Refusal.TOO_LARGE) {
       return event -> 2 * event.index() / size;
     }

@@ -3,6 +3,9 @@ package dev.magpie.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ListPiece;
+import dev.magpie.protocol.ListProgress;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
@@ -37,16 +40,21 @@ final class SimulatedHost implements Host {
     long heldEveryMs;
     @Nullable String hint;
     Function<Batch, @Nullable Refusal> refuse = batch -> null;
+    int form = Batch.CODED_FORM;
+    int wishedIntervalMs;
+    // Each receipt carries its next piece.
+    NameList offered = NameList.NONE;
     int connections;
     int batches;
   }
 
-  record Stored(Batch batch, long atMs) {}
+  record Stored(Batch batch, long atMs, int bytes) {}
 
   private record Task(long atMs, long order, Runnable action) {}
 
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Long, Stored> stored = new TreeMap<>();
+  final Map<Long, NameList> liveLists = new HashMap<>(Map.of(NameList.NO_ID, NameList.NONE));
   long clusterAheadMs = 1L << 40;
   long recordedUntilMs = Long.MAX_VALUE;
   private final Map<Long, byte[]> sent = new HashMap<>();
@@ -144,7 +152,12 @@ final class SimulatedHost implements Host {
 
   private Reply greetingOf(Node node) {
     return new Reply.Greeting(
-        WINDOW_MS, List.copyOf(nodes.keySet()), clusterTimeMs(), node.cluster, node.generation);
+        WINDOW_MS,
+        List.copyOf(nodes.keySet()),
+        clusterTimeMs(),
+        node.cluster,
+        node.generation,
+        node.form);
   }
 
   private final class Pipe implements Link {
@@ -173,17 +186,34 @@ final class SimulatedHost implements Host {
       if (node.state != State.UP) {
         return;
       }
-      Refusal refusal = node.refuse.apply(batch);
+      NameList list = liveLists.get(batch.listId());
+      if (batch.coded() != null && list != null) {
+        batch = batch.withList(list);
+      }
+      Refusal refusal = list == null ? null : node.refuse.apply(batch);
+      if (batch.coded() != null && node.form < Batch.CODED_FORM) {
+        refusal = Refusal.unavailable("this node has yet to hear of the upgrade");
+      } else if (list == null && !stored.containsKey(sequence)) {
+        refusal = Refusal.retiredList();
+      }
       if (refusal != null) {
         reply(node.roundTripMs, new Reply.Refused(sequence, refusal, node.hint));
         return;
       }
-      stored.putIfAbsent(sequence, new Stored(batch, nowMs + node.roundTripMs / 2));
+      stored.putIfAbsent(sequence, new Stored(batch, nowMs + node.roundTripMs / 2, bytes.length));
       for (long ms = node.heldEveryMs; ms > 0 && ms < node.saveMs; ms += node.heldEveryMs) {
         reply(node.roundTripMs + ms, new Reply.Held(node.hint));
       }
       Receipt receipt = new Receipt(batch.size(), List.of());
-      reply(node.roundTripMs + node.saveMs, new Reply.Saved(sequence, receipt, node.hint));
+      List<ListPiece> pieces = nextPiece(node.offered, batch.heldList());
+      reply(
+          node.roundTripMs + node.saveMs,
+          new Reply.Saved(sequence, receipt, node.hint, 0, node.wishedIntervalMs, pieces));
+    }
+
+    private static List<ListPiece> nextPiece(NameList offered, @Nullable ListProgress held) {
+      int next = held != null && held.listId() == offered.id() ? held.pieces() : 0;
+      return held != null && next < offered.pieceCount() ? List.of(offered.piece(next)) : List.of();
     }
 
     @Override
