@@ -14,10 +14,16 @@ import java.util.List;
  * a list as receipts have brought. The list is its group's, so it outlasts links and takeovers.
  */
 final class Encoding {
+  /**
+   * A node may go on offering a retired list for a moment. If that lasts, the list is live, and was
+   * refused because it names a region that had been retired.
+   */
+  private static final int OFFERS_TO_IGNORE = 32;
+
   private boolean coded;
   private NameList list = NameList.NONE;
-  // A node may go on offering it for a moment.
   private long retiredId = NameList.NO_ID;
+  private int offersToIgnore;
 
   void learnForm(int form) {
     coded = form >= Batch.CODED_FORM;
@@ -25,10 +31,14 @@ final class Encoding {
 
   /** The first piece of another list replaces this one. Pieces that do not go on are ignored. */
   void take(List<ListPiece> pieces) {
-    if (pieces.isEmpty() || pieces.get(0).listId() == retiredId) {
+    if (pieces.isEmpty()) {
       return;
     }
     long id = pieces.get(0).listId();
+    if (id == retiredId && offersToIgnore > 0) {
+      offersToIgnore--;
+      return;
+    }
     NameList prefix = id == list.id() ? list : NameList.NONE;
     List<ListPiece> further = new ArrayList<>();
     for (ListPiece piece : pieces) {
@@ -45,6 +55,7 @@ final class Encoding {
 
   void retire(long id) {
     retiredId = id;
+    offersToIgnore = OFFERS_TO_IGNORE;
     list = id == list.id() ? NameList.NONE : list;
   }
 

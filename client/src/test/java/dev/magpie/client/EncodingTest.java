@@ -164,8 +164,13 @@ class EncodingTest {
 
       // The nodes go on offering it.
       assertThat(world.load(1_000)).isNotEmpty().allMatch(one -> one.batch().listId() == 0);
-      world.assertAllSavedOnce();
       assertThat(world.resent).isPositive().isEqualTo(resent);
+
+      // So it was refused only for a region, which is now allowed again.
+      world.offer(list(7, 0));
+      world.load(4_000);
+      assertThat(world.load(1_000)).isNotEmpty().allMatch(one -> one.batch().listId() == 7);
+      world.assertAllSavedOnce();
     }
   }
 
@@ -202,8 +207,8 @@ class EncodingTest {
       // A receipt must tell it, and the cut after that is already set.
       world.load(1_700);
 
-      assertThat(batches.size()).isBetween(4, 5);
-      assertThat(world.load(1_000).size()).isBetween(9, 10);
+      assertThat(batches.size()).isBetween(5, 6);
+      assertThat(world.load(1_000).size()).isBetween(9, 11);
       world.a.wishedIntervalMs = Integer.MAX_VALUE;
       assertThat(world.load(2_400)).anyMatch(one -> one.atMs() / 100 == 100);
     }
