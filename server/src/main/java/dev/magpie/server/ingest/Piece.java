@@ -1,7 +1,6 @@
 package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
@@ -28,8 +27,7 @@ record Piece(int group, Batch batch) {
     }
     int groups = lastGroup - firstGroup + 1;
     BatchSplitter splitter =
-        new BatchSplitter(
-            batch, groups, event -> groupOf(batch, event, rowStart, layout) - firstGroup);
+        new BatchSplitter(batch, groups, event -> groupOf(event, rowStart, layout) - firstGroup);
     List<Piece> pieces = new ArrayList<>(groups);
     List<Piece> empty = new ArrayList<>();
     boolean numbered = !Fingerprint.namesSpans(batch.id());
@@ -59,8 +57,7 @@ record Piece(int group, Batch batch) {
   }
 
   private Piece withoutEvents(RetryInfo retryInfo) {
-    byte[] bytes = new BatchBuilder().toBytes(batch.id(), 0);
-    return new Piece(group, Batch.parsePiece(bytes, retryInfo, batch.limits()));
+    return new Piece(group, batch.withoutEvents(retryInfo, 0));
   }
 
   boolean hasEvents() {
@@ -72,15 +69,20 @@ record Piece(int group, Batch batch) {
     List<Integer> indexes = new ArrayList<>();
     int rowStart = layout.rowStartOf(batch.id().source());
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      if (groups.contains(groupOf(batch, event, rowStart, layout))) {
+      if (groups.contains(groupOf(event, rowStart, layout))) {
         indexes.add(event.index());
       }
     }
     return indexes;
   }
 
-  static int groupOf(Batch batch, Batch.Cursor event, int rowStart, Layout layout) {
+  static int groupOf(Batch.Cursor event, int rowStart, Layout layout) {
+    if (!layout.spansGroups(rowStart)) {
+      // Only the group's owner may be able to tell the merchant.
+      return layout.groupOf(rowStart);
+    }
+    byte[] name = event.merchantBytes();
     return layout.groupOf(
-        rowStart + layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength()));
+        rowStart + layout.columnOf(name, event.merchantOffset(), event.merchantLength()));
   }
 }

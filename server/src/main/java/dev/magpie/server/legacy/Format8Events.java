@@ -1,6 +1,5 @@
 package dev.magpie.server.legacy;
 
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSource;
@@ -14,7 +13,8 @@ import java.util.function.BiFunction;
  * Reads the events of an entry that 0.3 stored. They are these columns, each packed by itself:
  *
  * <pre>
- * nameLengths, nameRests     the entry's own merchants, as {@code Dictionary.pack} writes them
+ * nameLengths, nameRests     the entry's own merchants. Each has a byte for the start that it
+ *                            shares with the one before, and a byte for its length
  * firsts    = byte*          a code is 0 for the next new name, else 1 + the name's number. This is
  *                            the code if it is below 128, else the complement of its high byte
  * extras    = byte*          the low byte, only for those longer codes
@@ -41,11 +41,11 @@ public final class Format8Events {
    *
    * @param finish empties a builder into the batch with a given head
    */
-  public static List<Batch> read(
+  public static <T> List<T> read(
       List<? extends BatchHead> heads,
       List<String> regions,
       List<byte[]> columns,
-      BiFunction<BatchBuilder, BatchHead, Batch> finish) {
+      BiFunction<BatchBuilder, BatchHead, T> finish) {
     List<byte[]> merchants = merchantsIn(columns);
     byte[] controls = columns.get(4);
     byte[] lows = columns.get(5);
@@ -53,7 +53,7 @@ public final class Format8Events {
     ByteSource steps = new ByteSource(columns.get(7));
     ByteSource highs = new ByteSource(columns.get(8));
     ByteSource others = new ByteSource(columns.get(9));
-    List<Batch> batches = new ArrayList<>();
+    List<T> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder();
     int i = 0;
     int region = -1;

@@ -7,9 +7,9 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.contracts.cluster.Readiness;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Readiness;
 import dev.magpie.server.failover.placement.Placement;
 import dev.magpie.server.failover.takeover.FailoverController.Cause;
 import java.util.ArrayList;

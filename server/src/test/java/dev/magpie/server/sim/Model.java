@@ -12,6 +12,7 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.RetryInfo;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.WindowResult;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -74,6 +76,9 @@ final class Model {
 
   private static final class Group {
     final Map<Long, String> merchants = new HashMap<>();
+    final Map<Long, StoredEvents.Listed> lists = new HashMap<>();
+    // The same as the log has them, oldest first.
+    List<byte[]> listBytes = List.of();
     long reached;
     long sealedBelow = Long.MIN_VALUE;
     long takenOverMs;
@@ -365,6 +370,7 @@ final class Model {
     if (reached != group.reached) {
       // A reader may begin here, so no later entry may need an earlier name.
       group.merchants.clear();
+      noteLists(group, List.of());
       group.reached = reached;
     }
     skipStamp(in);
@@ -404,10 +410,16 @@ final class Model {
         version == 6 || version == 7, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      items.add(kind == 0 && items.size() >= 5 ? in.sized() : unpack(in.sized(), kind == 0));
+      boolean plain = kind == 0 && items.size() >= (version == 7 ? 3 : 5);
+      items.add(plain ? in.sized() : unpack(in.sized(), kind == 0));
+    }
+    if (kind == 7) {
+      scheduler.check(version == 7, Promise.SAVED_ONCE, () -> "0.5 cannot read lists");
+      noteLists(group, items);
     }
     if (kind == 0) {
-      for (Piece piece : piecesIn(items, group.merchants)) {
+      for (Piece piece :
+          version == 7 ? codedPiecesIn(items, group) : piecesIn(items, group.merchants)) {
         lastWindow = Math.max(lastWindow, save(number, piece, oldest, newest));
       }
     }
@@ -415,6 +427,24 @@ final class Model {
     if (version == 6) {
       lastWindowOfFormat10 = Math.max(lastWindowOfFormat10, lastWindow);
     }
+  }
+
+  private static void noteLists(Group group, List<byte[]> items) {
+    group.lists.clear();
+    group.listBytes = new ArrayList<>();
+    for (int i = 0; i < items.size(); i += 2) {
+      ByteSource label = new ByteSource(items.get(i));
+      label.text(); // The audience.
+      group.lists.put(label.signed(), StoredEvents.readList(items.get(i + 1)));
+      group.listBytes.add(items.get(i + 1));
+    }
+  }
+
+  /** The live lists of the source's first group, oldest first, as far as its log is durable. */
+  List<NameList> listsFor(String source) {
+    return groups.get(layout.groupOf(layout.rowStartOf(source))).listBytes.stream()
+        .map(NameList::parse)
+        .toList();
   }
 
   private static void skipShortfalls(ByteSource in) {
@@ -505,10 +535,61 @@ final class Model {
     boolean inSeries = (columns.get(6).unsigned() & 2) != 0;
     int numberBits = BigInteger.valueOf(columns.get(6).unsigned() - 1).bitLength();
     List<Long> series = inSeries ? StoredNumbers.series(columns.get(6), firstNew) : List.of();
-    int eventCount = 0;
+    int[] eventCount = {0};
+    IntFunction<List<StoredEvents.Flagged>> read =
+        size -> {
+          List<StoredEvents.Flagged> events = new ArrayList<>();
+          for (StoredNumbers stored : StoredNumbers.read(columns.get(7), items.get(7), size)) {
+            int place = eventCount[0]++;
+            String merchant =
+                merchants.get(
+                    inSeries
+                        ? series.get(place)
+                        : StoredNumbers.bits(
+                            items.get(6), columns.get(6).skip(0), numberBits, place));
+            scheduler.check(merchant != null, Promise.SAVED_ONCE, () -> "an unknown merchant");
+            Event event =
+                new Event(
+                    stored.timeMs(),
+                    String.valueOf(merchant),
+                    regions.get(stored.region()),
+                    stored.latencyUs(),
+                    (stored.flags() & 2) != 0);
+            events.add(new StoredEvents.Flagged(event, stored.flags()));
+          }
+          return events;
+        };
+    List<Piece> pieces = piecesOf(columns.get(0), columns.get(1), read);
+    columns.get(6).skip(inSeries ? 0 : (eventCount[0] * numberBits + 7) / 8 + 8);
+    columns.get(7).skip(8);
+    scheduler.check(
+        columns.stream().noneMatch(ByteSource::hasMore) && series.size() <= eventCount[0],
+        Promise.SAVED_ONCE,
+        () -> "an entry holds more than its batches");
+    return pieces;
+  }
+
+  private List<Piece> codedPiecesIn(List<byte[]> items, Group group) {
+    ByteSource heads = new ByteSource(items.get(1));
+    ByteSource bodies = new ByteSource(items.get(3));
+    List<Piece> pieces =
+        piecesOf(
+            new ByteSource(items.get(0)),
+            heads,
+            size -> size == 0 ? List.of() : StoredEvents.read(bodies.sized(), group.lists));
+    scheduler.check(
+        items.size() == 4 && !heads.hasMore() && !bodies.hasMore(),
+        Promise.SAVED_ONCE,
+        () -> "an entry holds more than its batches");
+    return pieces;
+  }
+
+  /** {@code read} gives the next batch's events, of which it is told the number. */
+  private List<Piece> piecesOf(
+      ByteSource senders, ByteSource heads, IntFunction<List<StoredEvents.Flagged>> read) {
     List<Piece> pieces = new ArrayList<>();
     long latestMs = 0;
-    for (ByteSource senders = columns.get(0), heads = columns.get(1); senders.hasMore(); ) {
+    while (senders.hasMore()) {
       BatchId id = new BatchId(senders.text(), senders.text(), heads.unsigned());
       long settledBelow = id.sequence() - heads.unsigned();
       long size = heads.unsigned();
@@ -517,34 +598,22 @@ final class Model {
       boolean withdrawal = RetryInfo.readFrom(heads, 0).withdrawal();
       SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(heads.sized()) : SpanIds.NONE;
       List<Event> events = new ArrayList<>();
-      for (StoredNumbers stored : StoredNumbers.read(columns.get(7), items.get(7), (int) size)) {
-        int flags = stored.flags();
+      for (StoredEvents.Flagged stored : read.apply((int) size)) {
         BatchId named =
             spans.size() == 0
                 ? id
                 : Fingerprint.toId(id.source(), spans.fingerprint(events.size()));
         scheduler.check(
-            (flags & ~2) == spanFlags.getOrDefault(named, 0),
+            (stored.flags() & ~2) == spanFlags.getOrDefault(named, 0),
             Promise.SAVED_ONCE,
             () -> named + " has other flags than were sent");
-        String merchant =
-            merchants.get(
-                inSeries
-                    ? series.get(eventCount++)
-                    : StoredNumbers.bits(
-                        items.get(6), columns.get(6).skip(0), numberBits, eventCount++));
         scheduler.check(
-            merchant != null && stored.timeMs() >= earliestMs,
+            stored.event().timeMs() >= earliestMs,
             Promise.SAVED_ONCE,
-            () -> named + " has an unknown merchant, or an event before its earliest");
-        events.add(
-            new Event(
-                stored.timeMs(),
-                String.valueOf(merchant),
-                regions.get(stored.region()),
-                stored.latencyUs(),
-                (flags & 2) != 0));
+            () -> named + " has an event before its earliest");
+        events.add(stored.event());
       }
+      scheduler.check(events.size() == size, Promise.SAVED_ONCE, () -> id + " has another size");
       if (Fingerprint.namesSpans(id)) {
         for (int i = 0; i < size; i++) {
           BatchId span = Fingerprint.toId(id.source(), spans.fingerprint(i));
@@ -554,12 +623,6 @@ final class Model {
         pieces.add(new Piece(id, id, settledBelow, events, withdrawal));
       }
     }
-    columns.get(6).skip(inSeries ? 0 : (eventCount * numberBits + 7) / 8 + 8);
-    columns.get(7).skip(8);
-    scheduler.check(
-        columns.stream().noneMatch(ByteSource::hasMore) && series.size() <= eventCount,
-        Promise.SAVED_ONCE,
-        () -> "an entry holds more than its batches");
     return pieces;
   }
 

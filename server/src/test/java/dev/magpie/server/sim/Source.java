@@ -5,9 +5,11 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
@@ -42,6 +44,7 @@ final class Source {
   private long nextSequence;
   private long highestSaved = -1;
   private long settledBelow;
+  private long tries;
   private boolean reusesNumbers;
   private boolean mayBeTooLarge;
   private int buffered = Integer.MAX_VALUE;
@@ -234,11 +237,7 @@ final class Source {
     if (saysWhatIsSettled && !unanswered.isEmpty()) {
       settledBelow = Math.max(settledBelow, unanswered.firstKey());
     }
-    BatchBuilder builder = new BatchBuilder();
-    batch.events().forEach(builder::add);
-    Batch bytes =
-        Batch.parse(builder.toBytes(batch.id(), Math.min(settledBelow, sequence)))
-            .withWatermark(batch.watermarkMs());
+    Batch bytes = encode(batch, Math.min(settledBelow, sequence));
     boolean wasSaved = batch.isSaved();
     boolean someWasSaved = Arrays.stream(batch.windows()).anyMatch(w -> w != Model.UNSAVED);
     boolean isNew = unanswered.getOrDefault(sequence, -1L) == scheduler.nowMs();
@@ -252,6 +251,20 @@ final class Source {
           received(batch, receipt, wasSaved);
         },
         refusal -> refused(batch, refusal, someWasSaved));
+  }
+
+  /** Two tries in three are in form 6, once every node takes that. */
+  private Batch encode(Sent batch, long settled) {
+    BatchBuilder builder = new BatchBuilder();
+    batch.events().forEach(builder::add);
+    boolean coded =
+        tries++ % 3 > 0 && hosts.stream().allMatch(host -> host.format == Version.FORMAT);
+    byte[] bytes =
+        coded
+            ? builder.toCoded(
+                batch.id(), settled, Batch.NO_STAMP, Batch.NO_WATERMARK, NameList.NONE, null)
+            : builder.toBytes(batch.id(), settled);
+    return Batch.parse(bytes).withWatermark(batch.watermarkMs());
   }
 
   private void received(Sent batch, Receipt receipt, boolean wasSaved) {

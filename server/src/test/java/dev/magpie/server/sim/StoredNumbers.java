@@ -54,7 +54,7 @@ record StoredNumbers(long timeMs, int region, long latencyUs, int flags) {
     return numbers;
   }
 
-  private static long[] column(ByteSource in, byte[] bytes, int count, long width) {
+  static long[] column(ByteSource in, byte[] bytes, int count, long width) {
     int at = in.skip((int) (count * width + 7) / 8);
     return IntStream.range(0, count).mapToLong(i -> bits(bytes, at, (int) width, i)).toArray();
   }

@@ -1,20 +1,25 @@
 package dev.magpie.server.group.entry;
 
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.retention.Stamp;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * One entry of a group's log. Whatever its kind, an entry seals every window below its oldest open
  * one.
  *
  * <p>Along a log, {@code open.oldest()} and {@code reached} never fall, so the entries of a window
- * can be found by binary search. The first batches after {@code reached} has risen begin a new run
- * of the {@link Dictionary}, so those entries are all that a reader of the window needs.
+ * can be found by binary search. Wherever {@code reached} rises, a new <i>run</i> begins, which
+ * needs no name from an earlier entry: its first entry states the {@link LiveLists} again, or else
+ * none is live. So those entries are all that a reader of the window needs.
  *
  * @param format whose rules apply to this entry. Along a log it never falls, and it rises only with
  *     an entry that seals a window. Entries of earlier releases count as the previous format.
@@ -26,7 +31,7 @@ import java.util.List;
  * @param catchUpMs for how much longer the owner allowed senders to catch up with outages. The
  *     previous format does not state it
  * @param behind if this is the entry that seals some windows, what they still lacked
- * @param items the {@link Columns} of some batches, which stay packed, or one part of a checkpoint
+ * @param items {@link BatchItems}, which stay packed, or what the kind says
  */
 public record GroupEntry(
     int format,
@@ -76,7 +81,9 @@ public record GroupEntry(
     /** Its one item is the whole schedule of the spans' attributes, as it is decided now. */
     ATTRIBUTES,
     /** Its one item has the source and name of each session whose silence a retry has ended. */
-    RETRIES
+    RETRIES,
+    /** Its items are all {@link LiveLists}. The previous format has none. */
+    LISTS
   }
 
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
@@ -92,10 +99,7 @@ public record GroupEntry(
 
   @SuppressWarnings("EnumOrdinal")
   public byte[] toBytes() {
-    List<byte[]> stored =
-        kind == Kind.BATCHES
-            ? items
-            : items.stream().map(item -> Packing.pack(item, item.length)).toList();
+    List<byte[]> stored = kind == Kind.BATCHES ? items : items.stream().map(Packing::pack).toList();
     ByteSink out = new ByteSink(128);
     out.unsigned(format == Version.FORMAT ? VERSION : PREVIOUS_VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
@@ -170,7 +174,7 @@ public record GroupEntry(
 
   /** Their size when they are unpacked. */
   public int itemBytes() {
-    return kind == Kind.BATCHES ? Columns.plainBytesOf(items) : sizeOf(items);
+    return kind == Kind.BATCHES ? BatchItems.plainBytesOf(items) : sizeOf(items);
   }
 
   private static int sizeOf(List<byte[]> items) {
@@ -181,8 +185,28 @@ public record GroupEntry(
     return size;
   }
 
-  /** The entry's batches, of which the other kinds have none. */
-  public Columns columns() {
-    return kind == Kind.BATCHES ? Columns.parse(items) : Columns.NONE;
+  /** Unpacks the heads of its batches, of which the other kinds have none. */
+  public List<? extends BatchHead> heads() {
+    return kind == Kind.BATCHES ? BatchItems.headsIn(items) : List.of();
+  }
+
+  /** Unpacks the regions that an entry of batches calls by number. */
+  List<String> regions() {
+    return BatchItems.regionsIn(items);
+  }
+
+  /** The limits for slow events that it states for these windows, by region. The last one wins. */
+  public Map<String, Long> slowUsIn(LongPredicate windows) {
+    if (limits.limits().isEmpty()) {
+      return Map.of();
+    }
+    List<String> regions = regions();
+    Map<String, Long> slowUs = new HashMap<>();
+    for (NewLimits.Limit limit : limits.limits()) {
+      if (windows.test(limit.window())) {
+        slowUs.put(regions.get(limit.region()), limit.slowUs());
+      }
+    }
+    return slowUs;
   }
 }

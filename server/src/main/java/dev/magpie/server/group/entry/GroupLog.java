@@ -82,7 +82,7 @@ public final class GroupLog {
   /** The heads of a durable entry's batches, or nothing if the entry is given up or trimmed. */
   public CompletableFuture<Optional<List<BatchHead>>> batchesAt(long index) {
     return logs.read(name, index, index + 1)
-        .thenApplyAsync(read -> GroupEntry.parse(read.get(0)).columns().heads(), compute)
+        .thenApplyAsync(read -> GroupEntry.parse(read.get(0)).heads(), compute)
         .thenApply(heads -> Optional.of(List.<BatchHead>copyOf(heads)))
         .exceptionallyCompose(
             failure ->

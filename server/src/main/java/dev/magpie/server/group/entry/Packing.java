@@ -43,8 +43,8 @@ public final class Packing {
     Native.load();
   }
 
-  static byte[] pack(ByteSink plain) {
-    return pack(plain.array(), plain.size());
+  static byte[] pack(byte[] plain) {
+    return pack(plain, plain.length);
   }
 
   /** The size, and then the array's first bytes: compressed if that makes them fewer. */
@@ -94,12 +94,9 @@ public final class Packing {
     return (int) size;
   }
 
+  /** Fails unless exactly the stated number of bytes comes out. */
   static byte[] unpack(byte[] item) {
-    return unpack(item, new byte[plainSize(item)]);
-  }
-
-  /** Fills the start of the array. Fails unless exactly the stated number of bytes comes out. */
-  static byte[] unpack(byte[] item, byte[] plain) {
+    byte[] plain = new byte[plainSize(item)];
     ByteSource in = new ByteSource(item);
     int room = (int) in.unsigned();
     int from = in.skip(0);

@@ -6,15 +6,17 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.FlushSchedule;
+import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.closing.WindowSealer;
-import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.BatchItems;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.owner.Inbox.PendingBatch;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
@@ -46,6 +48,7 @@ final class BatchSaver {
   private final OwnerTerm term;
   private final Loop loop;
   private final GroupState state;
+  private final RegionRegistry regions;
   private final Inbox inbox;
   private final SpanStage spans;
   private final Admission admission;
@@ -68,6 +71,7 @@ final class BatchSaver {
       Context context,
       OwnerTerm term,
       GroupState state,
+      RegionRegistry regions,
       Inbox inbox,
       SpanStage spans,
       Admission admission,
@@ -78,6 +82,7 @@ final class BatchSaver {
     this.context = context;
     this.term = term;
     this.state = state;
+    this.regions = regions;
     this.inbox = inbox;
     this.spans = spans;
     this.admission = admission;
@@ -142,6 +147,10 @@ final class BatchSaver {
       // To the senders, all steps together are one pause.
       sealer.trouble().lookForPause();
     }
+    // First, since a batch of spans is told the index of its entry when it is admitted.
+    for (int i = 0; hasRoom && i < pendingBatches.size(); i++) {
+      state.keepListsFor(pendingBatches.get(i).batch(), open, lists -> send(lists.toBytes(), true));
+    }
     for (PendingBatch pending : pendingBatches) {
       Batch batch = pending.batch();
       try {
@@ -153,6 +162,7 @@ final class BatchSaver {
           if (earlier != null && state.noteRetry(batch)) {
             retried.add(batch.id());
           }
+          batch = earlier == null ? withItsList(batch) : batch;
           OpenWindows assignment =
               earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
           answers.add(() -> pending.answer().complete(assignment));
@@ -183,6 +193,25 @@ final class BatchSaver {
     if (lacksMemory != null) {
       sealer.makeRoom(lacksMemory, open);
     }
+  }
+
+  /**
+   * A new batch whose list cannot be used is withdrawn in the log. So no try of it is ever saved,
+   * whichever lists a later owner knows, and its sender can encode the events again.
+   */
+  private Batch withItsList(Batch batch) {
+    if (batch.listId() == NameList.NO_ID) {
+      return batch;
+    }
+    if (batch.size() == 0) {
+      return batch.withoutEvents(batch.retryInfo(), batch.settledBelow());
+    }
+    NameList list = state.lists().find(batch.listId(), batch.limits().audience());
+    Batch bound = list == null ? null : batch.withList(list);
+    // The node that took the batch has seen only the regions that it spells.
+    return bound != null && regions.knowsAll(bound.regions())
+        ? bound
+        : batch.withoutEvents(batch.retryInfo().asWithdrawal(), batch.settledBelow());
   }
 
   private List<PendingBatch> nextBatches() {
@@ -242,7 +271,7 @@ final class BatchSaver {
     OpenWindows open = state.openWindows();
     List<Batch> due = state.spans().heldBelow(window, open);
     boolean fit =
-        term.hasRoom() || due.stream().mapToLong(Columns::bytesOf).sum() <= term.fittingBytes();
+        term.hasRoom() || due.stream().mapToLong(BatchItems::bytesOf).sum() <= term.fittingBytes();
     if (!fit || state.lostBelow() > state.oldestOpen()) {
       return;
     }
@@ -272,7 +301,7 @@ final class BatchSaver {
 
     void add(Batch batch) {
       batches.add(batch);
-      bytes += Columns.bytesOf(batch);
+      bytes += BatchItems.bytesOf(batch);
       if (bytes >= GroupEntry.FULL_BYTES) {
         finish();
       }

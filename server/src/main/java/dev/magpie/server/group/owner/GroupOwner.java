@@ -10,6 +10,7 @@ import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
 import dev.magpie.server.Timeline;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
+import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.SharedQuestion;
 import dev.magpie.server.contracts.runtime.Throttle;
@@ -70,6 +71,7 @@ final class GroupOwner {
   private final Supplier<SlowLimits> slowLimits;
   private final Follower follower;
   private final RollCall rollCall;
+  private final RegionRegistry regions;
   private final long nodeStartedMs;
   private final Inbox inbox;
   private final SharedQuestion<Boolean> isCurrent;
@@ -94,6 +96,7 @@ final class GroupOwner {
       Follower follower,
       GroupMemory memory,
       RollCall rollCall,
+      RegionRegistry regions,
       long nodeStartedMs,
       LongSupplier published,
       BooleanSupplier marksAreUsed,
@@ -102,6 +105,7 @@ final class GroupOwner {
     this.follower = follower;
     this.memory = memory;
     this.rollCall = rollCall;
+    this.regions = regions;
     this.nodeStartedMs = nodeStartedMs;
     this.lease = follower.lease();
     this.context = context;
@@ -371,7 +375,17 @@ final class GroupOwner {
               this::countHeldSpansBelow);
       this.saver =
           new BatchSaver(
-              context, term, state, inbox, spans, admission, sealer, timer, slowLimits, this::step);
+              context,
+              term,
+              state,
+              regions,
+              inbox,
+              spans,
+              admission,
+              sealer,
+              timer,
+              slowLimits,
+              this::step);
     }
 
     void begin() {

@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -62,6 +63,7 @@ public final class Groups {
 
   private final Context context;
   private final Loop loop;
+  private final RegionRegistry regions;
   private final long startedMs;
   private final Map<Integer, Following> followers = new HashMap<>();
   private final LongSupplier published;
@@ -85,12 +87,14 @@ public final class Groups {
   public Groups(
       Context context,
       Loop loop,
+      RegionRegistry regions,
       LongSupplier published,
       BooleanSupplier marksAreUsed,
       Supplier<SlowLimits> slowLimits) {
     this.marksAreUsed = marksAreUsed;
     this.context = context;
     this.loop = loop;
+    this.regions = regions;
     this.startedMs = loop.nowMs();
     this.published = published;
     this.slowLimits = slowLimits;
@@ -239,6 +243,7 @@ public final class Groups {
             takeFollower(group),
             memory,
             rollCall,
+            regions,
             startedMs,
             published,
             marksAreUsed,

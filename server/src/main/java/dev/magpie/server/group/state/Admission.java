@@ -26,9 +26,6 @@ public final class Admission {
   /** As many as can be registered at once. It binds only if regions are replaced in mid-window. */
   static final int MAX_REGIONS = 4096;
 
-  /** So that the names of one run are charged about an eighth of the allowance. */
-  private static final int ALLOWANCE_PER_NAME = 4096;
-
   private record Claim(WindowRecorder recorder, Growth growth, int newRegions) {}
 
   private final GroupMemory memory;
@@ -36,7 +33,6 @@ public final class Admission {
   private final GroupState state;
   private final LongSupplier sealedBytes;
   private final WindowShares shares = new WindowShares();
-  private boolean crowded;
 
   public Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -48,7 +44,6 @@ public final class Admission {
 
   /** Charges for the batch, which must then be appended, or throws a {@link Refusal}. */
   public void admit(Batch batch, OpenWindows open) {
-    state.limitRuns(crowded ? 0 : memory.allowance() / ALLOWANCE_PER_NAME);
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
     Growth worst = Growth.atWorst(batch);
     if (tryCharge(batch, open, claims(recorders, recorder -> worst))) {
@@ -56,8 +51,6 @@ public final class Admission {
     }
     // Only now is it worth the time to see what is really held, and what the batch really adds.
     state.measure();
-    // A merchant whose count waits is charged as a new one, so a full group keeps few waiting.
-    crowded = heldBytes() > memory.allowance() / 2;
     List<Claim> claims = claims(recorders, recorder -> worst);
     if (tryCharge(batch, open, claims)) {
       return;
@@ -93,7 +86,6 @@ public final class Admission {
   }
 
   public void noteSeal() {
-    crowded = false;
     shares.sealBelow(state.oldestOpen(), memory.allowance());
   }
 

@@ -150,8 +150,8 @@ public final class Follower {
   }
 
   /**
-   * What it takes to read so many entries. A standby reads a few at each heartbeat, and would recall
-   * the node's loans each time if it reserved as much as a long replay does.
+   * What it takes to read so many entries. A standby reads a few at each heartbeat, and would
+   * recall the node's loans each time if it reserved as much as a long replay does.
    */
   private long readBytes(long entries) {
     long mostBytes = entries > 0 ? memory.readBytes() : 0;

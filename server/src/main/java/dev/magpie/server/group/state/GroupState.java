@@ -13,10 +13,11 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
-import dev.magpie.server.contracts.cluster.FlushSchedule;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.BatchItems;
+import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LiveLists;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.entry.NewLimits;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.group.retry.Sessions;
@@ -29,10 +30,12 @@ import dev.magpie.server.group.window.WindowRecorder;
 import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,25 +69,14 @@ public final class GroupState {
   /** A third of the silence after which the next owner would forget a session's batches. */
   private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
 
-  /**
-   * So long before a window's end, at the last flush but one, its waiting counts go to the tables.
-   * Then the close has only those of its last moments left, and not up to a whole run.
-   */
-  private static final long CLOSE_LEAD_MS = 3 * FlushSchedule.PERIOD_MS / 2;
-
-  private static final long NO_RUN = Long.MIN_VALUE;
-
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
-  private final Dictionary names =
-      new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
-  // What the log had reached when this owner began the dictionary's run, while that goes on.
-  private long runReached = NO_RUN;
-  private long readiedWindow = Long.MIN_VALUE;
-  private long runSize = Dictionary.FULL_SIZE;
+  private LiveLists lists = LiveLists.NONE;
+  // What a replay holds of earlier entries beside the lists.
+  private long readerBytes;
   // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   private final LoggedLimits loggedLimits = new LoggedLimits();
@@ -130,8 +122,7 @@ public final class GroupState {
     private long next;
     private boolean checkpointLoaded;
     private boolean afterLoss;
-    // Whether the dictionary has had every entry since its run began.
-    private boolean inRun;
+    private EntryReader reader = new EntryReader();
 
     /**
      * The entries from this index on must hold a complete checkpoint, and the windows to record.
@@ -152,7 +143,8 @@ public final class GroupState {
     void skipLost(long end) {
       next = end;
       afterLoss = true;
-      inRun = false;
+      reader = new EntryReader();
+      lists = LiveLists.NONE;
       parts.clear();
       // If the checkpoint is among them, the batches from here on are all that can be known.
       checkpointLoaded = true;
@@ -160,6 +152,7 @@ public final class GroupState {
 
     /** The state, for an owner that continues the log from here. */
     GroupState finish() {
+      readerBytes = 0;
       if (afterLoss) {
         reached = Math.max(reached, openWindows().newest());
         noteLoss(reached, context.timeMs());
@@ -215,36 +208,39 @@ public final class GroupState {
             sessions().endSilenceOf(in.text(), in.text());
           }
         }
+        case LISTS -> {}
         case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
         case CHECKPOINT_END -> {
           parts.put(next, entry.items().get(0));
           loadCheckpoint();
         }
       }
-      Columns columns = entry.columns();
       if (published < context.firstWindow()) {
-        loggedLimits.note(entry.limits(), columns.regions());
+        loggedLimits.note(entry.slowUsIn(window -> true));
       } else {
         loggedLimits.forget();
       }
-      for (BatchHead batch : columns.heads()) {
+      List<? extends BatchHead> heads = entry.heads();
+      for (BatchHead batch : heads) {
         if (checkpointLoaded) {
           saved.add(batch, entry.open(), next);
           senders().noteSaved(batch, entry.open(), entry.timeMs());
         }
       }
-      summarise(entry.kind() == GroupEntry.Kind.BATCHES ? withNames(columns) : columns, entry);
+      summarise(entry, batchesToRecord(entry, heads));
+      lists = reader.lists();
+      readerBytes = reader.heapBytes() - lists.heapBytes();
       next++;
     }
 
     /** Whoever lacks the start of a run lacks events of each window that the run has reached. */
-    private Columns withNames(Columns columns) {
-      inRun = (inRun || columns.beginsRun()) && reached >= recordedFrom;
-      if (!inRun) {
+    private List<LoggedBatch> batchesToRecord(GroupEntry entry, List<? extends BatchHead> heads) {
+      reader.pass(entry);
+      List<LoggedBatch> batches = reached < recordedFrom ? null : reader.tryToRead(entry, heads);
+      if (batches == null) {
         dropRecordersBelow(reached + 1);
-        return columns;
       }
-      return columns.readInto(names);
+      return Objects.requireNonNullElse(batches, List.of());
     }
 
     private void loadCheckpoint() {
@@ -352,6 +348,47 @@ public final class GroupState {
     return new OpenWindows(oldestOpen, Math.max(oldestOpen, context.currentWindow() + 1));
   }
 
+  /** Those that the next entry's batches may use. */
+  public LiveLists lists() {
+    return lists;
+  }
+
+  /** Whether {@link #changeLists} may be given these. */
+  public boolean canLog(LiveLists next) {
+    return format > Version.PREVIOUS_FORMAT && next.fitAnEntry();
+  }
+
+  /** The entry that makes these the live lists, and so retires all others. */
+  public GroupEntry changeLists(LiveLists next) {
+    checkState(format > Version.PREVIOUS_FORMAT, "a log of the previous format has no lists");
+    lists = next;
+    return newEntry(GroupEntry.Kind.LISTS, openWindows(), SourcesBehind.NONE, next.toItems());
+  }
+
+  /**
+   * If the batch would begin a new run, gives the log an entry that does so with the live lists.
+   * Otherwise they would lapse when it is appended.
+   */
+  public void keepListsFor(Batch batch, OpenWindows open, Consumer<GroupEntry> log) {
+    if (!lists.all().isEmpty()) {
+      keepListsThrough(WindowRecorder.lastWindowOf(batch, open, context.layout()), log);
+    }
+  }
+
+  private void keepListsThrough(long window, Consumer<GroupEntry> log) {
+    if (window > reached && !lists.all().isEmpty()) {
+      reached = window;
+      log.accept(changeLists(lists));
+    }
+  }
+
+  private void reach(long window) {
+    if (window > reached) {
+      reached = window;
+      lists = LiveLists.NONE;
+    }
+  }
+
   /**
    * Gives the log an entry of batches that were added to the sessions with these open windows. It
    * is summarised while the log writes it, and while its events are still in the cache.
@@ -363,44 +400,45 @@ public final class GroupState {
     for (Batch batch : batches) {
       events += batch.size();
       senders().noteSaved(batch, open, nowMs);
-      reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
+      reach(WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    if (reached != runReached) {
-      names.restart();
-    }
-    boolean readiesClose = readiedWindow < oldestOpen && isAboutToEnd(oldestOpen);
-    Columns columns = Columns.of(batches, names, readiesClose ? 0 : runSize);
-    checkState(columns.heads().size() == batches.size(), "an entry must hold each batch once");
-    runReached = columns.endsRun() ? NO_RUN : reached;
-    SlowLimits inForce = loggedLimits.unless(planned).orFixed(context.settings().slowMs());
-    List<NewLimits.Limit> limits = new ArrayList<>();
-    for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
-      limits.addAll(
-          recorders
-              .computeIfAbsent(window, this::newRecorder)
-              .limitsToState(columns, open, inForce));
-    }
+    List<LoggedBatch> logged = new ArrayList<>(batches.size());
+    Map<String, Integer> regions = new LinkedHashMap<>();
+    NewLimits limits = limitsToState(batches, open, planned, regions);
+    List<byte[]> items =
+        format > Version.PREVIOUS_FORMAT
+            ? BatchItems.of(batches, lists, regions.keySet(), logged)
+            : BatchItems.ofFormat10(batches, regions);
     GroupEntry entry =
-        newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items())
-            .stating(NewLimits.of(limits));
+        newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, items).stating(limits);
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
-    long recorded = summarise(columns, entry);
+    long recorded =
+        summarise(entry, format > Version.PREVIOUS_FORMAT ? logged : new EntryReader().read(entry));
     // An open window that is published or lost has no recorder.
     checkState(
         recorded == events || (recorded < events && recordedFrom > open.oldest()),
         "%s events count in windows, but the entry has %s",
         recorded,
         events);
-    if (readiesClose) {
-      readiedWindow = oldestOpen;
-      measure();
-    }
   }
 
-  private boolean isAboutToEnd(long window) {
-    long leftMs = context.layout().endOf(window) - context.timeMs();
-    return leftMs > 0 && leftMs <= CLOSE_LEAD_MS;
+  /** For the regions that are new to a window. It gives each of them a number. */
+  private NewLimits limitsToState(
+      List<Batch> batches, OpenWindows open, SlowLimits planned, Map<String, Integer> numbers) {
+    SlowLimits inForce = loggedLimits.unless(planned).orFixed(context.settings().slowMs());
+    List<NewLimits.Limit> limits = new ArrayList<>();
+    for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
+      for (String region :
+          recorders.computeIfAbsent(window, this::newRecorder).regionsWithoutLimit(batches, open)) {
+        long slowUs = inForce.of(region, window);
+        if (slowUs != SuspectSummary.NO_LIMIT) {
+          int number = numbers.computeIfAbsent(region, unknown -> numbers.size());
+          limits.add(new NewLimits.Limit(window, number, slowUs));
+        }
+      }
+    }
+    return NewLimits.of(limits);
   }
 
   /** Returns whether it ends a session's silence, of which the next owner must learn. */
@@ -445,6 +483,12 @@ public final class GroupState {
       long fittingBytes,
       LongFunction<SourcesBehind> lackBelow) {
     saved.setBudget(sessionBudget());
+    Deque<GroupEntry> entries = new ArrayDeque<>();
+    if (hasRoom) {
+      // Before the seal, so that no takeover finds the seal without them.
+      keepListsThrough(window, entries::add);
+    }
+    long first = index + entries.size();
     if (window > oldestOpen || index == 0) {
       format = Math.max(format, context.format());
     }
@@ -453,7 +497,7 @@ public final class GroupState {
     if (window > oldestOpen) {
       behind = lackBelow.apply(window);
       noteSeal(window, behind, context.timeMs());
-      reached = Math.max(reached, window);
+      reach(window);
       // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
       long due = context.layout().windowOf(context.timeMs() - context.graceMs());
       if (window >= due && window <= context.currentWindow()) {
@@ -462,7 +506,6 @@ public final class GroupState {
       }
     }
     OpenWindows open = openWindows();
-    Deque<GroupEntry> entries = new ArrayDeque<>();
     bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
     List<byte[]> parts = isCheckpointDue(hasRoom) ? saved.checkpoint(format) : List.of();
     // If the disks refused it, the log would never be served long enough for anything to expire.
@@ -471,14 +514,14 @@ public final class GroupState {
       return entries;
     }
     noteCheckpoint(parts);
-    for (byte[] part : parts) {
-      boolean last = entries.size() == parts.size() - 1;
+    for (int part = 0; part < parts.size(); part++) {
+      boolean last = part == parts.size() - 1;
       if (last) {
-        checkpoint = index;
+        checkpoint = first;
       }
       GroupEntry.Kind kind =
           last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
-      entries.add(newEntry(kind, open, behind, List.of(part)));
+      entries.add(newEntry(kind, open, behind, List.of(parts.get(part))));
     }
     return entries;
   }
@@ -563,7 +606,7 @@ public final class GroupState {
   }
 
   /** Adds the batches of an entry to their windows, and returns how many events those took. */
-  private long summarise(Columns columns, GroupEntry entry) {
+  private long summarise(GroupEntry entry, List<LoggedBatch> batches) {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
@@ -573,7 +616,7 @@ public final class GroupState {
     // that charge cannot be lowered until its recorder has seen the batch.
     long recorded = 0;
     for (WindowRecorder recorder : recorders.values()) {
-      recorded += recorder.add(entry, columns);
+      recorded += recorder.add(entry, batches);
     }
     return recorded;
   }
@@ -601,16 +644,12 @@ public final class GroupState {
 
   /** An upper bound on what this takes, until its windows' parts are made. */
   long heapBytes() {
-    long bytes = saved.heapBytes() + senders().roster().heapBytes() + names.heapBytes();
+    long bytes =
+        saved.heapBytes() + senders().roster().heapBytes() + lists.heapBytes() + readerBytes;
     for (WindowRecorder recorder : recorders.values()) {
       bytes += recorder.heapBytes();
     }
     return bytes;
-  }
-
-  /** From the next entry on, a run of the dictionary ends once it has this size. */
-  void limitRuns(long size) {
-    runSize = Math.min(size, Dictionary.FULL_SIZE);
   }
 
   /** Lowers {@link #heapBytes} as far as it will go. */
@@ -628,7 +667,6 @@ public final class GroupState {
     checkState(window < oldestOpen, "window %s is released before its seal", window);
     WindowRecorder recorder =
         Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
-    recorder.leaveDictionary();
     Map.Entry<Long, SourcesBehind> seal = seals.higherEntry(window);
     if (seal != null) {
       recorder.sources().noteBehind(seal.getValue().at(window));

@@ -7,10 +7,10 @@ import dev.magpie.server.Context;
 import dev.magpie.server.Timeline;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.GroupLog;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.group.window.WindowPart;
 import dev.magpie.server.group.window.WindowRecorder;
@@ -330,17 +330,16 @@ public final class SealedParts {
     long last = recorders.lastKey();
     AtomicLong reached = new AtomicLong(window);
     AtomicLong sealed = new AtomicLong(window);
-    Dictionary names =
-        new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
+    EntryReader reader = new EntryReader();
     Consumer<GroupEntry> record =
         entry -> {
           onRebuilding.run();
           reached.accumulateAndGet(entry.reached(), Math::max);
           long oldest = Math.max(sealed.get(), entry.open().oldest());
           noteSeal(recorders.subMap(sealed.getAndSet(oldest), oldest), entry.behind());
-          Columns columns = entry.columns().readInto(names);
-          recorders.tailMap(oldest).values().forEach(recorder -> recorder.add(entry, columns));
-          reserve(recorders, names, lease);
+          List<LoggedBatch> batches = reader.read(entry);
+          recorders.tailMap(oldest).values().forEach(recorder -> recorder.add(entry, batches));
+          reserve(recorders, reader, lease);
         };
     return log.scanWindows(window, last, sealedEnd)
         .thenCompose(
@@ -363,10 +362,10 @@ public final class SealedParts {
 
   /** Lets the later windows go if they take too much, and fails if the first alone does not fit. */
   private void reserve(
-      NavigableMap<Long, WindowRecorder> recorders, Dictionary names, GroupMemory.Lease lease) {
+      NavigableMap<Long, WindowRecorder> recorders, EntryReader reader, GroupMemory.Lease lease) {
     while (true) {
       long bytes =
-          names.heapBytes()
+          reader.heapBytes()
               + recorders.values().stream().mapToLong(WindowRecorder::heapBytes).sum();
       long limit = recorders.size() > 1 ? cacheLimit() : memory.allowance();
       if (bytes <= limit && lease.tryResize(bytes + memory.readBytes())) {

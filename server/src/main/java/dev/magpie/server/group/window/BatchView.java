@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Slice;
-import dev.magpie.server.group.entry.Scratch;
 import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.RowCounts;
 import java.util.Arrays;

@@ -1,8 +1,6 @@
 package dev.magpie.server.group.window;
 
-import dev.magpie.server.group.entry.NewLimits;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,8 +10,8 @@ import java.util.Map;
 public final class LoggedLimits {
   private final Map<String, Long> slowUs = new HashMap<>();
 
-  public void note(NewLimits stated, List<String> regions) {
-    stated.limits().forEach(limit -> slowUs.put(regions.get(limit.region()), limit.slowUs()));
+  public void note(Map<String, Long> stated) {
+    slowUs.putAll(stated);
   }
 
   public void forget() {

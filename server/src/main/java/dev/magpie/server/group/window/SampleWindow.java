@@ -6,10 +6,14 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.group.entry.BatchItems;
+import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LiveList;
+import dev.magpie.server.group.entry.LiveLists;
 import dev.magpie.server.group.entry.NewLimits;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.retention.Stamp;
@@ -27,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Takes made-up events through the code that real ones will take, so that the JIT has compiled it
@@ -46,9 +51,17 @@ public final class SampleWindow {
   private static final NewLimits LIMITS =
       NewLimits.of(List.of(new NewLimits.Limit(WINDOW, 0, 1 << 22)));
 
+  private static final NameList LIST =
+      NameList.of(
+          1,
+          REGIONS.subList(0, 12),
+          LongStream.range(0, 4095).mapToObj(SampleWindow::merchantOf).toList(),
+          List.of());
+  private static final LiveLists LISTS =
+      new LiveLists(List.of(new LiveList(TokenLimits.EVERYONE, LIST)));
+
   // Enough calls for the last tier of the JIT, and enough events to fill a shard's tables.
   private static final int ENTRIES_PER_GROUP = 400;
-  private static final int ENTRIES_PER_RUN = 100;
   private static final int BATCHES_PER_ENTRY = 24;
   private static final int FOLDS = 6;
 
@@ -98,28 +111,17 @@ public final class SampleWindow {
             .limit(BATCHES_PER_ENTRY)
             .toList();
     WindowRecorder recorder = new WindowRecorder(LAYOUT, FOLD, group, WINDOW);
-    Dictionary written = new Dictionary();
-    Dictionary read = new Dictionary(recorder::leaveDictionary);
+    EntryReader reader = new EntryReader();
+    reader.pass(entryOf(GroupEntry.Kind.LISTS, LISTS.toItems()));
     for (int sequence = 0; sequence < ENTRIES_PER_GROUP; sequence++) {
-      if (sequence % ENTRIES_PER_RUN == 0) {
-        written.restart();
-      }
       List<Batch> batches = new ArrayList<>();
       for (String source : sources) {
         batches.add(batchOf(new BatchId(source, BatchId.RAW, sequence)));
       }
+      List<byte[]> items = BatchItems.of(batches, LISTS, REGIONS, new ArrayList<>());
       GroupEntry entry =
-          new GroupEntry(
-              GroupEntry.Kind.BATCHES,
-              OPEN,
-              WINDOW + 1,
-              0,
-              Stamp.NONE,
-              0,
-              SourcesBehind.NONE,
-              Columns.of(batches, written, Dictionary.FULL_SIZE).items());
-      recorder.add(
-          entry.stating(LIMITS), GroupEntry.parse(entry.toBytes()).columns().readInto(read));
+          GroupEntry.parse(entryOf(GroupEntry.Kind.BATCHES, items).stating(LIMITS).toBytes());
+      recorder.add(entry, reader.read(entry));
       stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {
@@ -128,6 +130,10 @@ public final class SampleWindow {
     }
     tables.addAll(recorder.tables());
     return sent(recorder.seal());
+  }
+
+  private static GroupEntry entryOf(GroupEntry.Kind kind, List<byte[]> items) {
+    return new GroupEntry(kind, OPEN, WINDOW + 1, 0, Stamp.NONE, 0, SourcesBehind.NONE, items);
   }
 
   private void stopIfNeedless() {
@@ -144,15 +150,24 @@ public final class SampleWindow {
     long timeMs = LAYOUT.startOf(WINDOW) + random.nextLong(-200, LAYOUT.windowMs() + 200);
     for (int left = 1 + random.nextInt(80); left > 0; left--) {
       long rank = random.nextLong() >>> random.nextInt(36, Long.SIZE);
-      String prefix = rank % 16 == 15 ? "a-merchant-with-a-long-name-" : "m-";
-      byte[] name = (prefix + HexFormat.of().toHexDigits(rank)).getBytes(UTF_8);
+      byte[] name = merchantOf(rank).getBytes(UTF_8);
       String region = REGIONS.get(random.nextInt(1 << random.nextInt(5)));
       long latencyUs = random.nextLong(1L << random.nextInt(10, 24));
       timeMs += random.nextInt(1 << random.nextInt(8));
       builder.add(timeMs, name, 0, name.length, region, latencyUs, random.nextInt(200) == 0);
     }
-    byte[] bytes = builder.toColumns(id, id.sequence(), timeMs, timeMs);
+    int kind = random.nextInt(4);
+    NameList list = kind == 0 ? NameList.NONE : LIST;
+    byte[] bytes =
+        kind == 1
+            ? builder.toColumns(id, id.sequence(), timeMs, timeMs)
+            : builder.toCoded(id, id.sequence(), timeMs, timeMs, list, list.progress());
     builder.clear();
-    return Batch.parse(bytes);
+    return Batch.parse(bytes).withList(list);
+  }
+
+  private static String merchantOf(long rank) {
+    String prefix = rank % 16 == 15 ? "a-merchant-with-a-long-name-" : "m-";
+    return prefix + HexFormat.of().toHexDigits(rank);
   }
 }

@@ -204,29 +204,20 @@ public final class WindowCharge {
     bytes = bytesWith(Growth.NONE, 0);
   }
 
-  /** A growth is taken to be of one source. This is for one that has more. */
-  void addSources(int more) {
-    sources += more;
-    sourceBytes += more * SuspectRecorder.MAX_SOURCE_BYTES;
-    bytes = bytesWith(Growth.NONE, 0);
-  }
-
   /**
-   * Lowers the charge to what the shards have reserved, and what the waiting counts may add. No
-   * count may wait in a queue.
+   * Lowers the charge to what the shards have reserved. No count may wait in a queue.
    *
    * @param coming the events that were charged for, and are still on their way to the log
    */
   void measure(
       ShardRecorder[] recorded,
-      MerchantCounts counts,
       SuspectRecorder suspects,
       GroupFold fold,
       long recordedEvents,
       int seenSources,
       long coming) {
     Set<String> usedRegions = fold.regions();
-    long seenKeyBytes = counts.waitingBytes() + bytesForKeys(coming, coming * Names.MAX_BYTES);
+    long seenKeyBytes = bytesForKeys(coming, coming * Names.MAX_BYTES);
     long seenLatencyBytes = fold.reservedBytes() + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
     long listBytes = 0;
     for (ShardRecorder shard : recorded) {

@@ -6,16 +6,10 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.NameList;
-import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
-import dev.magpie.server.group.entry.BatchCursor;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
 import dev.magpie.server.group.entry.GroupEntry;
-import dev.magpie.server.group.entry.NewLimits;
-import dev.magpie.server.group.entry.Scratch;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.window.WindowCharge.Growth;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Doubts;
@@ -30,12 +24,13 @@ import dev.magpie.summary.counter.KeyList;
 import dev.magpie.summary.counter.RowCounts;
 import dev.magpie.summary.suspect.Outcomes;
 import dev.magpie.summary.suspect.SuspectRecorder;
+import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -46,7 +41,6 @@ public final class WindowRecorder {
   private final int firstShard;
   private final ShardRecorder[] shards;
   private final GroupFold fold;
-  private final MerchantCounts counts;
   private final WindowCharge charge;
   private final SourceRoll sources;
   private final LateEvents.Recorder late;
@@ -58,9 +52,7 @@ public final class WindowRecorder {
   private boolean sealed;
   private long recorded;
   private long redated;
-  private long sampled;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
-  private final SortedMap<String, Long> failed = new TreeMap<>();
   private final RegionTallies regions;
   // By the row's first shard, and by the list's id.
   private final Map<Integer, RowCounts> rows = new HashMap<>();
@@ -74,7 +66,6 @@ public final class WindowRecorder {
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.fold = new GroupFold(List.of(shards), foldSettings);
-    this.counts = new MerchantCounts(layout, firstShard, shards);
     this.regions = new RegionTallies(fold, suspects, doubts);
     this.charge = new WindowCharge(shards.length);
     this.sources = new SourceRoll(layout);
@@ -143,139 +134,44 @@ public final class WindowRecorder {
     coming += batch.size();
   }
 
-  /** The limits for slow events that an entry of these batches must state for this window. */
-  public List<NewLimits.Limit> limitsToState(
-      Columns columns, OpenWindows open, SlowLimits planned) {
-    return columns.heads().stream().anyMatch(head -> mayCount(head, open))
-        ? BadEvents.limitsToState(suspects, window, columns.regions(), planned)
-        : List.of();
-  }
-
   /**
-   * Records those of an entry's events that count in this window, and returns how many. The entry
-   * alone decides how, so that everyone who reads the log makes the same part.
-   *
-   * @param columns the entry's, with their names
+   * The regions of which no event has counted here yet, so that an entry must state their limits.
    */
-  public long add(GroupEntry entry, Columns columns) {
-    OpenWindows open = entry.open();
-    long events = 0;
-    for (BatchHead head : columns.heads()) {
-      events += mayCount(head, open) ? head.size() : 0;
-    }
-    if (events == 0) {
-      return 0;
-    }
-    checkState(!sealed, "window %s got events after its part was made", window);
-    long recordedBefore = recorded;
-    if (coming >= events) {
-      coming -= events;
-    } else {
-      // An entry of another term, which nobody here has charged for.
-      Growth growth = Growth.atWorst(events, events * Names.MAX_BYTES, columns.regions());
-      charge.add(growth, charge.countNew(columns.regions()));
-      charge.addSources(columns.heads().size());
-    }
-    measured = false;
-    BadEvents bad = new BadEvents(suspects, window, columns, entry.limits());
-    Tally tally = new Tally(columns, fold, bad, doubts);
-    counts.turnTo(columns.names(), events);
-    for (BatchCursor batch = columns.cursorWithNames(); batch.next(); ) {
-      BatchHead head = batch.head();
-      if (mayCount(head, open)) {
-        add(batch, columns.names(), entry, tally, bad);
-      }
-    }
-    bad.endEntry();
-    if (columns.endsRun()) {
-      leaveDictionary();
-    }
-    sampled += tally.sampled();
-    for (int region = 0; region < columns.regions().size(); region++) {
-      if (tally.failedIn(region) > 0) {
-        failed.merge(columns.regions().get(region), (long) tally.failedIn(region), Long::sum);
-      }
-    }
-    return recorded - recordedBefore;
-  }
-
-  private void add(
-      BatchCursor batch, Dictionary names, GroupEntry entry, Tally tally, BadEvents bad) {
-    BatchHead head = batch.head();
-    String source = head.id().source();
-    int rowStart = layout.rowStartOf(source) - firstShard;
-    int counted = head.size();
-    if (head.earliestMs() >= layout.startOf(window) && head.latestMs() < layout.endOf(window)) {
-      addStretch(batch, rowStart, 0, counted, tally);
-      tally.addFlags(batch, event -> true);
-    } else {
-      counted = addByTime(batch, names, rowStart, entry, tally);
-    }
-    recorded += counted;
-    if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
-      sources.add(source);
-    }
-  }
-
-  /** For a batch with times outside the window. Returns how many of its events count here. */
-  private int addByTime(
-      BatchCursor batch, Dictionary names, int rowStart, GroupEntry entry, Tally tally) {
-    OpenWindows open = entry.open();
-    boolean recordsLateEvents = entry.format() > Version.PREVIOUS_FORMAT;
-    int size = batch.head().size();
-    long[] timesMs = Scratch.ofThisThread().longs(size);
-    batch.readTimes(timesMs);
-    int from = 0;
-    int counted = size;
-    for (int i = 0; i < size; i++) {
-      long own = layout.windowOf(timesMs[i]);
-      if (open.place(own) != window) {
-        addStretch(batch, rowStart, from, i, tally);
-        from = i + 1;
-        counted--;
-      } else if (own != window) {
-        redated++;
-        if (recordsLateEvents && late.add(own)) {
-          late.name(own, names.nameOf(batch.merchantOf(i)));
+  public Set<String> regionsWithoutLimit(List<Batch> batches, OpenWindows open) {
+    Set<String> lacking = new LinkedHashSet<>();
+    for (Batch batch : batches) {
+      for (String region : mayCount(batch, open) ? batch.regions() : List.<String>of()) {
+        if (suspects.limitOf(region) == SuspectRecorder.UNSET) {
+          lacking.add(region);
         }
       }
     }
-    addStretch(batch, rowStart, from, size, tally);
-    tally.addFlags(batch, event -> open.place(layout.windowOf(timesMs[event])) == window);
-    return counted;
-  }
-
-  private void addStretch(BatchCursor batch, int rowStart, int from, int to, Tally tally) {
-    if (from < to) {
-      counts.add(rowStart, batch, from, to);
-      tally.addLatencies(batch, from, to);
-    }
-  }
-
-  /** Whether no event of the region has counted yet, so that an entry must state its limit. */
-  public boolean lacksLimit(String region) {
-    return suspects.limitOf(region) == SuspectRecorder.UNSET;
+    return lacking;
   }
 
   /**
-   * Records those of a batch's events that count in this window, and returns how many. The log
+   * Records those of an entry's events that count in this window, and returns how many. The log
    * alone decides how, so that everyone who reads it makes the same part.
-   *
-   * @param events are decoded only if some may count
-   * @param list the one that they were coded against
-   * @param regionNames by the events' numbers for them
-   * @param statedSlowUs the limit that the entry states for a region in this window
    */
-  public int add(
-      GroupEntry entry,
-      BatchHead head,
-      DecodedEvents events,
-      NameList list,
-      List<String> regionNames,
-      ToLongFunction<String> statedSlowUs) {
-    if (head.size() == 0 || !mayCount(head, entry.open())) {
+  public long add(GroupEntry entry, List<LoggedBatch> batches) {
+    Map<String, Long> stated = entry.slowUsIn(other -> other == window);
+    ToLongFunction<String> slowUs = region -> stated.getOrDefault(region, SuspectSummary.NO_LIMIT);
+    long counted = 0;
+    for (LoggedBatch batch : batches) {
+      counted += add(entry, batch, slowUs);
+    }
+    Scratch.ofThisThread().decoder.clear();
+    return counted;
+  }
+
+  /** {@code statedSlowUs} gives the limit that the entry states for a region in this window. */
+  int add(GroupEntry entry, LoggedBatch logged, ToLongFunction<String> statedSlowUs) {
+    BatchHead head = logged.head();
+    if (!mayCount(head, entry.open())) {
       return 0;
     }
+    DecodedEvents events = logged.loadInto(Scratch.ofThisThread().decoder);
+    List<String> regionNames = logged.regions();
     checkState(!sealed, "window %s got events after its part was made", window);
     if (coming >= head.size()) {
       coming -= head.size();
@@ -286,7 +182,7 @@ public final class WindowRecorder {
           charge.countNew(regionNames));
     }
     measured = false;
-    BatchView batch = new BatchView(events, list);
+    BatchView batch = new BatchView(events, logged.list());
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
       placeByTime(batch, entry);
     }
@@ -352,27 +248,21 @@ public final class WindowRecorder {
   /** Lowers the charge as far as it will go. That visits every latency recorder. */
   public void measure() {
     if (!measured) {
-      counts.release();
       releaseQueues();
-      charge.measure(shards, counts, suspects, fold, recorded, sources.size(), coming);
+      charge.measure(shards, suspects, fold, recorded, sources.size(), coming);
       measured = true;
     }
   }
 
-  /** Must come before the dictionary's run ends, and before another thread gets this recorder. */
-  public void leaveDictionary() {
-    counts.handOver();
-    measured = false;
-  }
-
   /** The charge, and what grows with the group's lists and with the late events. */
   public long heapBytes() {
-    return charge.bytes() + counts.heapBytes() + listBytes + late.heapBytes();
+    return charge.bytes() + listBytes + late.heapBytes();
   }
 
   /** False only if none of the batch's events counts in this window. */
   public boolean mayCount(BatchHead head, OpenWindows open) {
-    return open.contains(window)
+    return head.size() > 0
+        && open.contains(window)
         && ((head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
             || (window == open.oldest() && open.redatesAny(head, layout)));
   }
@@ -397,17 +287,15 @@ public final class WindowRecorder {
   }
 
   private WindowPart fold(Consumer<String> whenFolded) {
-    counts.handOver();
-    counts.release();
     rows.values().forEach(RowCounts::settle);
     regions.release();
-    Failures failures = Failures.sum(List.of(regions.failures(), new Failures(failed)));
+    Failures failures = regions.failures();
     Contribution summaries = fold.seal(window, whenFolded);
     checkState(
         summaries.events() == recorded, "a part has %s of %s events", summaries.events(), recorded);
     return new WindowPart(
         summaries,
-        sources.counts(redated, sampled + regions.sampled(), failures, doubts.summarize()),
+        sources.counts(redated, regions.sampled(), failures, doubts.summarize()),
         suspects.summarize(),
         late.summarize(),
         0);

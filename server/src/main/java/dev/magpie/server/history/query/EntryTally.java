@@ -1,19 +1,24 @@
 package dev.magpie.server.history.query;
 
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Rollup.Windows;
-import dev.magpie.server.group.entry.BatchCursor;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.protocol.Slice;
+import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.history.replay.EventSelection;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.QueryRecorder;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.WindowTally;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Summarises the events of a log's entries that pass a filter. Not thread-safe. */
 final class EntryTally {
@@ -22,12 +27,14 @@ final class EntryTally {
 
   private final Layout layout;
   private final QueryRecorder recorder;
-  private final Dictionary names = new Dictionary(this::handOverMerchants);
+  private final EntryReader reader = new EntryReader();
   private final EventSelection selection;
   private final WindowTally.Recorder onTime = new WindowTally.Recorder();
   private final WindowTally.Recorder late = new WindowTally.Recorder();
-  // By the dictionary's numbers, so that a name is looked up once for a run and not for each event.
-  private int[] merchantCounts = {};
+  // By rank, so that a listed name is looked up once for a run and not for each event.
+  private final Map<NameList, int[]> listedCounts = new LinkedHashMap<>();
+  // By the current batch's numbers for its own names.
+  private int[] ownCounts = {};
   private int waitingEvents;
 
   /** See {@link EventSelection} for the two runs of windows. */
@@ -35,7 +42,7 @@ final class EntryTally {
       EventFilter filter, Layout layout, FoldSettings settings, Windows range, Windows read) {
     this.layout = layout;
     this.recorder = new QueryRecorder(settings);
-    this.selection = new EventSelection(filter, layout, range, read, names, this::addDate);
+    this.selection = new EventSelection(filter, layout, range, read, this::addDate);
   }
 
   private void addDate(long ownWindow, long window, int events) {
@@ -54,67 +61,80 @@ final class EntryTally {
 
   /** Takes the log's next entry. */
   void add(GroupEntry entry) {
-    if (entry.kind() != GroupEntry.Kind.BATCHES) {
-      return;
-    }
-    Columns columns = selection.read(entry);
-    if (merchantCounts.length < names.size()) {
-      merchantCounts = Arrays.copyOf(merchantCounts, 2 * names.size());
-    }
-    QueryRecorder.Region[] regions =
-        columns.regions().stream().map(recorder::region).toArray(QueryRecorder.Region[]::new);
-    for (BatchCursor batch = columns.cursor(); batch.next(); ) {
-      int size = selection.select(batch);
-      if (size > 0) {
-        addEvents(batch, size, regions);
-        addTotals(batch, size, regions);
-        for (int i = selection.listFlagged(batch, EventFlags.DOUBTFUL) - 1; i >= 0; i--) {
-          int event = selection.flagged(i);
-          recorder
-              .doubts()
-              .add(
-                  columns.regions().get(batch.regionOf(event)),
-                  names.nameOf(batch.merchantOf(event)),
-                  batch.head().id().source());
-        }
-      }
-    }
-    if (waitingEvents >= MAX_WAITING_EVENTS) {
+    if (entry.kind() == GroupEntry.Kind.LISTS || waitingEvents >= MAX_WAITING_EVENTS) {
       handOverMerchants();
     }
+    for (LoggedBatch batch : reader.read(entry)) {
+      int size = selection.select(batch, entry.open());
+      if (size > 0) {
+        addMerchants(batch.list(), selection.decoded(), size);
+        addRegions(batch.regions(), selection.decoded(), size);
+        addTotals(batch, selection.decoded(), size);
+      }
+    }
   }
 
-  private void addEvents(BatchCursor batch, int size, QueryRecorder.Region[] regions) {
+  private void addMerchants(NameList list, DecodedEvents events, int size) {
+    int[] listed = listedCounts.computeIfAbsent(list, unused -> new int[list.merchantCount()]);
+    ownCounts = ownCounts.length < events.ownCount() ? new int[2 * events.ownCount()] : ownCounts;
+    int[] merchants = events.merchants();
     for (int i = 0; i < size; i++) {
-      merchantCounts[batch.merchantOf(selection.event(i))]++;
-    }
-    for (int i = 0; i < size; i++) {
-      int event = selection.event(i);
-      regions[batch.regionOf(event)].add(batch.latencyUsOf(event));
+      int merchant = merchants[selection.event(i)];
+      if (merchant < DecodedEvents.OWN) {
+        listed[merchant]++;
+      } else {
+        ownCounts[merchant - DecodedEvents.OWN]++;
+      }
     }
     waitingEvents += size;
+    for (int own = 0; own < events.ownCount(); own++) {
+      if (ownCounts[own] > 0) {
+        addMerchant(events.ownBytes(), events.ownNames()[own], ownCounts[own]);
+        ownCounts[own] = 0;
+      }
+    }
   }
 
-  private void addTotals(BatchCursor batch, int size, QueryRecorder.Region[] regions) {
+  private void addRegions(List<String> names, DecodedEvents events, int size) {
+    QueryRecorder.Region[] regions = new QueryRecorder.Region[names.size()];
+    Arrays.setAll(regions, i -> recorder.region(names.get(i)));
+    int[] indexes = events.regions();
+    long[] latenciesUs = events.latenciesUs();
+    for (int i = 0; i < size; i++) {
+      regions[indexes[selection.event(i)]].add(latenciesUs[selection.event(i)]);
+    }
+    for (int i = selection.listFlagged(EventFlags.FAILED) - 1; i >= 0; i--) {
+      regions[indexes[selection.flagged(i)]].addFailure();
+    }
+  }
+
+  private void addTotals(LoggedBatch batch, DecodedEvents events, int size) {
     String source = batch.head().id().source();
     recorder.addSource(source, layout.rowStartOf(source) / layout.columns(), size);
     recorder.addRedated(selection.redated());
-    recorder.addSampled(selection.listFlagged(batch, EventFlags.SAMPLED));
-    for (int i = selection.listFlagged(batch, EventFlags.FAILED) - 1; i >= 0; i--) {
-      regions[batch.regionOf(selection.flagged(i))].addFailure();
+    recorder.addSampled(selection.listFlagged(EventFlags.SAMPLED));
+    for (int i = selection.listFlagged(EventFlags.DOUBTFUL) - 1; i >= 0; i--) {
+      int event = selection.flagged(i);
+      String region = batch.regions().get(events.regions()[event]);
+      recorder.doubts().add(region, batch.nameOf(events.merchants()[event], events), source);
     }
   }
 
   private void handOverMerchants() {
-    for (int merchant = 0; waitingEvents > 0; merchant++) {
-      int count = merchantCounts[merchant];
-      if (count > 0) {
-        recorder.addMerchant(
-            names.bytes(), names.offsetOf(merchant), names.lengthOf(merchant), count);
-        merchantCounts[merchant] = 0;
-        waitingEvents -= count;
-      }
-    }
+    listedCounts.forEach(
+        (list, counts) -> {
+          for (int rank = 0; rank < counts.length; rank++) {
+            if (counts[rank] > 0) {
+              addMerchant(list.merchantBytes(), list.merchantSlice(rank), counts[rank]);
+            }
+          }
+        });
+    listedCounts.clear();
+    waitingEvents = 0;
+  }
+
+  private void addMerchant(byte[] bytes, int slice, int count) {
+    recorder.addMerchant(bytes, Slice.offset(slice), Slice.length(slice), count);
   }
 
   /** What grows with the events that pass. */

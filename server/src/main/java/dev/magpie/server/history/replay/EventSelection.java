@@ -3,17 +3,16 @@ package dev.magpie.server.history.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Rollup.Windows;
-import dev.magpie.server.group.entry.BatchCursor;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
-import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.protocol.Slice;
+import dev.magpie.server.group.entry.LoggedBatch;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,45 +28,33 @@ public final class EventSelection {
   private final EventFilter filter;
   private final byte @Nullable [] merchant;
   private final Layout layout;
-  private final Dictionary names;
   private final Windows range;
   private final Dates dates;
   private final long from;
   private long to;
 
-  // By the dictionary's numbers below `judged`: 1 for the filter's merchant, which may have
-  // several.
-  private byte[] isMerchant = {};
-  private int judged;
-  private boolean merchantInRun;
-  // The entry's number for the filter's region, or -1.
-  private int region;
+  private final DecodedEvents decoded = new DecodedEvents();
+  // By the batch's numbers for merchants or regions: 1 for the filter's, which may have several.
+  private byte[] isWanted = {};
   private OpenWindows open = OpenWindows.ALL;
 
   // Of the last batch: the first `size` are the events that pass, in order.
+  private int all;
   private int[] events = {};
   private int size;
   private int redated;
   private int[] flagged = {};
-  private long[] timesMs = {};
 
   /**
    * @param range the windows that the reader has asked for
    * @param read events that count in other windows are passed over. They are the range's, or hold
    *     its redated events
-   * @param names is filled by {@link #read}
    */
   public EventSelection(
-      EventFilter filter,
-      Layout layout,
-      Windows range,
-      Windows read,
-      Dictionary names,
-      Dates dates) {
+      EventFilter filter, Layout layout, Windows range, Windows read, Dates dates) {
     this.filter = filter;
     this.merchant = filter.merchant() == null ? null : filter.merchant().getBytes(UTF_8);
     this.layout = layout;
-    this.names = names;
     this.range = range;
     this.dates = dates;
     this.from = read.from();
@@ -84,48 +71,14 @@ public final class EventSelection {
     to = Math.min(to, window);
   }
 
-  /** Turns to the log's next entry of batches. The first must begin a run of the dictionary. */
-  public Columns read(GroupEntry entry) {
-    Columns columns = entry.columns().readInto(names);
-    open = entry.open();
-    region = filter.region() == null ? -1 : columns.regions().indexOf(filter.region());
-    if (columns.beginsRun()) {
-      judged = 0;
-      merchantInRun = false;
-    }
-    if (merchant != null) {
-      judgeNewNames(merchant);
-    }
-    return columns;
-  }
-
-  private void judgeNewNames(byte[] wanted) {
-    if (isMerchant.length < names.size()) {
-      isMerchant = Arrays.copyOf(isMerchant, 2 * names.size());
-    }
-    byte[] bytes = names.bytes();
-    int last = wanted.length - 1;
-    for (; bytes.length > 0 && judged < names.size(); judged = names.after(judged)) {
-      int at = names.offsetOf(judged);
-      boolean same =
-          names.lengthOf(judged) == wanted.length
-              && bytes[at + last] == wanted[last]
-              && Arrays.equals(bytes, at, at + last, wanted, 0, last);
-      isMerchant[judged] = (byte) (same ? 1 : 0);
-      merchantInRun |= same;
-    }
-  }
-
-  /**
-   * Judges the cursor's batch, which is of the entry that was read last, and counts what passes.
-   */
-  public int select(BatchCursor batch) {
+  /** Judges a batch that was saved with these open windows, and counts what passes. */
+  public int select(LoggedBatch batch, OpenWindows openWindows) {
+    open = openWindows;
     BatchHead head = batch.head();
     size = 0;
     redated = 0;
     if (head.size() == 0
-        || (merchant != null && !merchantInRun)
-        || (filter.region() != null && !batch.mayHaveRegion(region))
+        || (filter.region() != null && !batch.regions().contains(filter.region()))
         || (filter.source() != null && !filter.source().equals(head.id().source()))) {
       return 0;
     }
@@ -134,13 +87,20 @@ public final class EventSelection {
     if (inOneWindow && !passes(own) && !isDatedInRange(own)) {
       return 0;
     }
+    batch.loadInto(decoded);
+    all = head.size();
     applyFilter(batch);
     if (inOneWindow) {
       size = take(own, size);
     } else if (size > 0) {
-      keepWindows(batch);
+      keepWindows();
     }
     return size;
+  }
+
+  /** The last batch's events, if any has passed. */
+  public DecodedEvents decoded() {
+    return decoded;
   }
 
   /** The index in its batch of one of the events that passed. */
@@ -154,15 +114,14 @@ public final class EventSelection {
   }
 
   /** Counts those that have one of the {@link EventFlags}, and lists them for {@link #flagged}. */
-  public int listFlagged(BatchCursor batch, int flag) {
-    int all = batch.listFlagged(flag, flagged);
-    if (size == batch.head().size()) {
-      return all;
-    }
+  public int listFlagged(int flag) {
     int kept = 0;
-    for (int i = 0; i < all; i++) {
-      flagged[kept] = flagged[i];
-      kept += Arrays.binarySearch(events, 0, size, flagged[i]) >= 0 ? 1 : 0;
+    for (int i = 0; i < decoded.flaggedCount(); i++) {
+      int event = decoded.flaggedEvents()[i];
+      if ((decoded.flags()[i] & flag) != 0
+          && (size == all || Arrays.binarySearch(events, 0, size, event) >= 0)) {
+        flagged[kept++] = event;
+      }
     }
     return kept;
   }
@@ -171,72 +130,97 @@ public final class EventSelection {
     return flagged[place];
   }
 
-  private void applyFilter(BatchCursor batch) {
-    int all = batch.head().size();
+  private void applyFilter(LoggedBatch batch) {
     if (events.length < all) {
       events = new int[2 * all];
       flagged = new int[2 * all];
-      timesMs = new long[2 * all];
     }
-    long leastUs = Objects.requireNonNullElse(filter.minLatencyUs(), 0L);
+    size = all;
     if (Boolean.TRUE.equals(filter.failed())) {
-      size = batch.listFlagged(EventFlags.FAILED, events);
-      keepSlow(batch, leastUs);
-    } else if (leastUs > 0) {
-      size = batch.listSlow(leastUs, events);
+      size = listFlagged(EventFlags.FAILED);
+      System.arraycopy(flagged, 0, events, 0, size);
     } else {
       int[] list = events;
-      for (int i = 0; i < all; i++) {
+      for (int i = 0; i < size; i++) {
         list[i] = i;
       }
-      size = all;
     }
-    if (merchant != null) {
-      keepMerchant(batch);
+    if (size > 0 && filter.region() != null) {
+      keepRegion(batch.regions());
     }
-
-    if (filter.region() != null) {
-      keepRegion(batch);
+    if (size > 0 && filter.minLatencyUs() != null) {
+      keepSlow(filter.minLatencyUs());
+    }
+    if (size > 0 && merchant != null) {
+      keepMerchant(merchant, batch.list().find(merchant, 0, merchant.length));
     }
     if (Boolean.FALSE.equals(filter.failed())) {
-      dropFailed(batch);
+      dropFailed();
     }
+  }
+
+  private void keepMerchant(byte[] name, int rank) {
+    byte[] wanted = roomForWanted(DecodedEvents.OWN + decoded.ownCount());
+    byte[] bytes = decoded.ownBytes();
+    int[] own = decoded.ownNames();
+    int found = 0;
+    for (int i = 0; i < decoded.ownCount(); i++) {
+      int at = Slice.offset(own[i]);
+      boolean same = Arrays.equals(bytes, at, at + Slice.length(own[i]), name, 0, name.length);
+      wanted[DecodedEvents.OWN + i] = (byte) (same ? 1 : 0);
+      found += same ? 1 : 0;
+    }
+    if (rank >= 0) {
+      wanted[rank] = 1;
+      keepWanted(decoded.merchants());
+      wanted[rank] = 0;
+    } else if (found > 0) {
+      keepWanted(decoded.merchants());
+    } else {
+      size = 0;
+    }
+  }
+
+  private void keepRegion(List<String> regions) {
+    byte[] wanted = roomForWanted(regions.size());
+    for (int i = 0; i < regions.size(); i++) {
+      wanted[i] = (byte) (regions.get(i).equals(filter.region()) ? 1 : 0);
+    }
+    keepWanted(decoded.regions());
+    Arrays.fill(wanted, 0, regions.size(), (byte) 0);
+  }
+
+  /** The array is all zeros below the numbers of a batch's own names. */
+  private byte[] roomForWanted(int numbers) {
+    isWanted = isWanted.length < numbers ? new byte[2 * numbers] : isWanted;
+    return isWanted;
   }
 
   // In these loops, an event that fails is overwritten by the next. A branch would be mispredicted.
 
-  private void keepMerchant(BatchCursor batch) {
+  private void keepWanted(int[] numbers) {
     int kept = 0;
     for (int i = 0; i < size; i++) {
       int event = events[i];
       events[kept] = event;
-      kept += isMerchant[batch.merchantOf(event)];
+      kept += isWanted[numbers[event]];
     }
     size = kept;
   }
 
-  private void keepSlow(BatchCursor batch, long leastUs) {
+  private void keepSlow(long leastUs) {
+    long[] latenciesUs = decoded.latenciesUs();
     int kept = 0;
     for (int i = 0; i < size; i++) {
       int event = events[i];
       events[kept] = event;
-      kept += (int) ((leastUs - 1 - batch.latencyUsOf(event)) >>> 63);
+      kept += (int) ((leastUs - 1 - latenciesUs[event]) >>> 63);
     }
     size = kept;
   }
 
-  private void keepRegion(BatchCursor batch) {
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      int event = events[i];
-      events[kept] = event;
-      kept += batch.regionOf(event) == region ? 1 : 0;
-    }
-    size = kept;
-  }
-
-  private void dropFailed(BatchCursor batch) {
-    int failures = listFlagged(batch, EventFlags.FAILED);
+  private void dropFailed() {
+    int failures = listFlagged(EventFlags.FAILED);
     int dropped = 0;
     for (int i = 0; i < size; i++) {
       if (dropped < failures && events[i] == flagged[dropped]) {
@@ -248,8 +232,8 @@ public final class EventSelection {
     size -= dropped;
   }
 
-  private void keepWindows(BatchCursor batch) {
-    batch.readTimes(timesMs);
+  private void keepWindows() {
+    long[] timesMs = decoded.timesMs();
     int kept = 0;
     for (int i = 0; i < size; i++) {
       long own = layout.windowOf(timesMs[events[i]]);

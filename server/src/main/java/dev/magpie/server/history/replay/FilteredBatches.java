@@ -2,68 +2,90 @@ package dev.magpie.server.history.replay;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.EventFilter;
-import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup.Windows;
-import dev.magpie.server.group.entry.BatchCursor;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.protocol.Slice;
+import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LoggedBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 
 /** Makes a log's batches again, with only the events that pass a filter. Not thread-safe. */
 final class FilteredBatches {
-  private final Dictionary names = new Dictionary();
+  private final EntryReader reader = new EntryReader();
   private final EventSelection selection;
 
   FilteredBatches(EventFilter filter, Layout layout, Windows range, Windows read) {
-    selection = new EventSelection(filter, layout, range, read, names, (own, window, events) -> {});
+    selection = new EventSelection(filter, layout, range, read, (own, window, events) -> {});
   }
 
   /**
-   * Takes the log's next entry of batches. Its first batch is given even if no event of it is left,
-   * so that a reader of the binary form can tell a long search from a node that hangs.
+   * Takes the log's next entry. Its first batch is given even if no event of it is left, so that a
+   * reader of the binary form can tell a long search from a node that hangs.
    */
   List<Batch> of(GroupEntry entry) {
-    Columns columns = selection.read(entry);
     List<Batch> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder();
-    for (BatchCursor batch = columns.cursor(); batch.next(); ) {
-      int size = selection.select(batch);
+    for (LoggedBatch batch : reader.read(entry)) {
+      int size = selection.select(batch, entry.open());
       if (size > 0) {
-        add(batch, size, columns.regions(), builder);
+        add(batch, selection.decoded(), size, selection::event, builder);
       }
       if (size > 0 || batches.isEmpty()) {
-        batches.add(
-            Batch.parseSaved(builder.toBytes(batch.head().id(), batch.head().settledBelow())));
-        builder.clear();
+        batches.add(finish(builder, batch.head()));
       }
     }
     return batches;
   }
 
-  private void add(BatchCursor batch, int size, List<String> regions, BatchBuilder builder) {
-    long[] timesMs = new long[batch.head().size()];
-    int[] flags = new int[timesMs.length];
-    batch.readTimes(timesMs);
-    for (int flag : List.of(EventFlags.SAMPLED, EventFlags.FAILED, EventFlags.DOUBTFUL)) {
-      for (int i = selection.listFlagged(batch, flag) - 1; i >= 0; i--) {
-        flags[selection.flagged(i)] |= flag;
+  /** Without a filter it keeps every batch, with all its events, whatever their windows. */
+  static Function<GroupEntry, List<Batch>> unfiltered() {
+    EntryReader reader = new EntryReader();
+    DecodedEvents decoder = new DecodedEvents();
+    return entry -> {
+      List<Batch> batches = new ArrayList<>();
+      BatchBuilder builder = new BatchBuilder();
+      for (LoggedBatch batch : reader.read(entry)) {
+        add(batch, batch.loadInto(decoder), batch.head().size(), event -> event, builder);
+        batches.add(finish(builder, batch.head()));
       }
-    }
+      return batches;
+    };
+  }
+
+  /** Adds so many of the batch's events, with their names spelt out. */
+  private static void add(
+      LoggedBatch batch,
+      DecodedEvents events,
+      int size,
+      IntUnaryOperator picked,
+      BatchBuilder builder) {
     for (int i = 0; i < size; i++) {
-      int event = selection.event(i);
-      int merchant = batch.merchantOf(event);
+      int event = picked.applyAsInt(i);
+      int merchant = events.merchants()[event];
+      int name = batch.sliceOf(merchant, events);
       builder.add(
-          timesMs[event],
-          names.bytes(),
-          names.offsetOf(merchant),
-          names.lengthOf(merchant),
-          regions.get(batch.regionOf(event)),
-          batch.latencyUsOf(event));
-      builder.flagLast(flags[event]);
+          events.timesMs()[event],
+          batch.bytesOf(merchant, events),
+          Slice.offset(name),
+          Slice.length(name),
+          batch.regions().get(events.regions()[event]),
+          events.latenciesUs()[event]);
+      builder.flagLast(events.flagsOf(event));
     }
+  }
+
+  /** In rows, which every release's readers take. */
+  private static Batch finish(BatchBuilder builder, BatchHead head) {
+    byte[] rows = builder.toBytes(head.id(), head.settledBelow());
+    builder.clear();
+    return Batch.parsePiece(rows, head.retryInfo(), TokenLimits.NONE);
   }
 }

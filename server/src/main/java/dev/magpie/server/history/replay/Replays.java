@@ -9,12 +9,13 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
-import dev.magpie.server.group.entry.Dictionary;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.GroupLog;
 import dev.magpie.server.group.owner.GroupRequests;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -25,7 +26,7 @@ public final class Replays {
   private static final long PATIENCE_MS = 5000;
   private static final long ASK_TIMEOUT_MS = 1000;
 
-  /** A step ends at this size. Batches can take 30 times the room of their entries' columns. */
+  /** A step ends at this size. Batches can take 30 times the room of their entries. */
   private static final int STEP_BYTES = 256 << 10;
 
   /** What a reader that stalls keeps in memory, beside one step. */
@@ -67,7 +68,7 @@ public final class Replays {
                 new Reading(
                     () -> scan.next(READ_BYTES).exceptionallyCompose(Replays::refuseIfLost),
                     filter.equals(EventFilter.ALL)
-                        ? wholeBatches()
+                        ? FilteredBatches.unfiltered()
                         : new FilteredBatches(filter, context.layout(), range, read)::of,
                     context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
@@ -81,12 +82,6 @@ public final class Replays {
         : log.firstIndex()
             .thenCompose(index -> log.firstWholeWindow(index, end))
             .thenApply(kept -> Math.min(first, Math.max(kept, read.from())));
-  }
-
-  /** Decodes a log's entries of batches, which it must be given in order. */
-  static Function<GroupEntry, List<Batch>> wholeBatches() {
-    Dictionary names = new Dictionary();
-    return entry -> entry.columns().readInto(names).batches();
   }
 
   /** To try again would not help, so it is answered as a replay of events that have expired. */
@@ -120,7 +115,9 @@ public final class Replays {
   static final class Reading {
     private final Supplier<CompletableFuture<List<GroupEntry>>> scan;
     private final Executor compute;
-    private final List<GroupEntry> unread = new ArrayList<>();
+    private final Queue<GroupEntry> unread = new ArrayDeque<>();
+    // Those of the entries that a step has taken, until it is complete.
+    private final List<SavedBatch> decoded = new ArrayList<>();
     private final Function<GroupEntry, List<Batch>> decoder;
 
     Reading(
@@ -134,37 +131,29 @@ public final class Replays {
 
     CompletableFuture<List<SavedBatch>> next() {
       if (!unread.isEmpty()) {
-        return CompletableFuture.supplyAsync(this::step, compute);
+        return CompletableFuture.supplyAsync(this::step, compute)
+            .thenCompose(step -> step.isEmpty() ? next() : CompletableFuture.completedFuture(step));
       }
       return scan.get()
           .thenCompose(
               entries -> {
-                entries.stream()
-                    .filter(entry -> entry.kind() == GroupEntry.Kind.BATCHES)
-                    .forEach(unread::add);
+                unread.addAll(entries);
                 return entries.isEmpty() ? CompletableFuture.completedFuture(List.of()) : next();
               });
     }
 
-    /**
-     * Removes nothing if it fails, or the retry would skip those entries. It stays within one run
-     * of the dictionary, so that the retry can read them again.
-     */
+    /** If it fails, the next try goes on at the entry that failed. */
     private List<SavedBatch> step() {
-      List<SavedBatch> batches = new ArrayList<>();
-      int taken = 0;
-      for (int bytes = 0; bytes < STEP_BYTES && taken < unread.size(); taken++) {
-        GroupEntry entry = unread.get(taken);
-        if (taken > 0 && entry.columns().beginsRun()) {
-          break;
-        }
-        for (Batch batch : decoder.apply(entry)) {
-          batches.add(new SavedBatch(entry.open(), batch));
-          bytes += batch.bytes().length;
-        }
+      for (int bytes = 0; bytes < STEP_BYTES && !unread.isEmpty(); unread.remove()) {
+        GroupEntry entry = unread.element();
+        List<SavedBatch> batches =
+            decoder.apply(entry).stream().map(one -> new SavedBatch(entry.open(), one)).toList();
+        bytes += batches.stream().mapToInt(saved -> saved.batch().bytes().length).sum();
+        decoded.addAll(batches);
       }
-      unread.subList(0, taken).clear();
-      return batches;
+      List<SavedBatch> step = List.copyOf(decoded);
+      decoded.clear();
+      return step;
     }
   }
 }

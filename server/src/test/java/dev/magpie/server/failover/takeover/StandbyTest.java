@@ -68,8 +68,9 @@ class StandbyTest {
             arguments ->
                 arguments == null
                     ? (Object) windowProgress
-                    : arguments.length == 1 ? (Object) false
-                    : completedFuture(followed.add(arguments[1])));
+                    : arguments.length == 1
+                        ? (Object) false
+                        : completedFuture(followed.add(arguments[1])));
     Loop loop =
         new Loop() {
           @Override

@@ -22,8 +22,9 @@ import dev.magpie.protocol.TokenLimits;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
-import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.Entries;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LiveLists;
 import dev.magpie.server.group.senders.Laggard;
 import dev.magpie.server.group.spans.SpanFingerprints;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
@@ -325,7 +326,7 @@ class SessionsTest {
     Batch retry = Batch.of(id("s", 0), List.of(ON_TIME, later)).allowedToDiffer();
 
     assertRefused(() -> offer(retry), Reason.TOO_OLD);
-    BatchHead logged = Columns.parse(Columns.of(List.of(retry)).items()).heads().get(0);
+    BatchHead logged = Entries.of(OPEN, List.of(retry)).heads().get(0);
     assertThat(logged.retryInfo()).isEqualTo(retry.retryInfo());
     offer(Batch.of(id("s", 1), List.of(later)).allowedToDiffer());
   }
@@ -645,9 +646,7 @@ class SessionsTest {
   void aWithdrawalTakesItsNameAndNoOtherThroughTheLogAndACheckpoint() {
     List<Batch> entry =
         List.of(batch("s", 5, 0, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 0, 10));
-    Columns.parse(Columns.of(entry).items())
-        .heads()
-        .forEach(head -> memory.sessions().add(head, OPEN));
+    Entries.of(OPEN, entry).heads().forEach(head -> memory.sessions().add(head, OPEN));
     age(1);
 
     assertThat(entry.stream().map(batch -> assignmentOf(batch)))
@@ -664,7 +663,7 @@ class SessionsTest {
         List.of(batch("s", 5, 2, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 2, 10));
     entry.forEach(batch -> memory.sessions().add(batch, OPEN));
 
-    assertThat(hexOf(Columns.of(entry).items()))
+    assertThat(hexOf(Entries.of(Version.PREVIOUS_FORMAT, OPEN, entry, LiveLists.NONE).items()))
         .isEqualTo(
             "18056170692d310173056170692d310173056170692d310173 28050301c0fc150000a88415be0000060600021f70d9b2c0a23300070501c0a23300001f70d9b20000 020172 03010001 016d  010102030000000000000000 0100c0fc150001000000010100809f490001000000010000000000000000");
     assertThat(hexOf(memory.checkpoint(Version.PREVIOUS_FORMAT)))

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.CodedEvents;
-import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.summary.FoldSettings;
@@ -226,9 +226,7 @@ class CodedBatchesTest {
 
   private static int add(WindowRecorder recorder, Batch batch, NameList list) {
     CodedEvents coded = CodedEvents.of(batch, list);
-    DecodedEvents events = new DecodedEvents().load(coded);
-    return recorder.add(
-        ENTRY, batch, events, list, coded.regions(list), CodedBatchesTest::slowUsIn);
+    return recorder.add(ENTRY, LoggedBatch.of(batch, coded, list), CodedBatchesTest::slowUsIn);
   }
 
   private static long sizeOf(Object root) {

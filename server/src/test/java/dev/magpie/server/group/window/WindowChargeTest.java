@@ -7,7 +7,8 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.Entries;
+import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.NewLimits;
 import dev.magpie.server.group.window.WindowCharge.Growth;
 import dev.magpie.summary.FoldSettings;
@@ -112,8 +113,8 @@ class WindowChargeTest {
       expect(careful, batch, careful.growthOf(batch, OPEN));
       long charged = careful.charge().bytes();
       for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
-        Columns columns = Columns.of(List.of(batch));
-        recorder.add(WindowRecorderTest.entryOf(columns, OPEN).stating(allSlow(batch)), columns);
+        GroupEntry entry = Entries.of(OPEN, List.of(batch)).stating(allSlow(batch));
+        recorder.add(entry, Entries.batchesOf(entry));
       }
       replay.measure();
       assertThat(replay.charge().bytes())

@@ -8,11 +8,11 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.BatchItems;
+import dev.magpie.server.group.entry.Entries;
 import dev.magpie.server.group.entry.GroupEntry;
-import dev.magpie.server.group.entry.SourcesBehind;
-import dev.magpie.server.retention.Stamp;
+import dev.magpie.server.group.entry.LiveLists;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
@@ -43,8 +43,6 @@ class WindowRecorderTest {
             .toList();
     GroupFold group = new GroupFold(oneByOne, settings);
     List<CountQueue> counts = oneByOne.stream().map(ShardRecorder::newCountQueue).toList();
-    Dictionary written = new Dictionary(owner::leaveDictionary);
-    Dictionary read = new Dictionary(replay::leaveDictionary);
     Random random = new Random(1);
     long redated = 0;
     for (int entry = 0; entry < 30; entry++) {
@@ -72,13 +70,7 @@ class WindowRecorderTest {
         }
         batches.add(Batch.of(new BatchId(source, "t", entry), events));
       }
-      if (entry % 7 == 0) {
-        written.restart();
-      }
-      Columns columns = Columns.of(batches, written, Dictionary.FULL_SIZE);
-      owner.add(entryOf(columns, open), columns);
-      replay.add(
-          entryOf(columns, open), Columns.parse(new ArrayList<>(columns.items())).readInto(read));
+      add(batches, open, owner, replay);
     }
 
     counts.forEach(CountQueue::release);
@@ -95,8 +87,6 @@ class WindowRecorderTest {
     Layout layout = new Layout(10_000, 2, 1, 1);
     WindowRecorder owner = new WindowRecorder(layout, FoldSettings.of(2, 1), 0, 0);
     WindowRecorder replay = new WindowRecorder(layout, FoldSettings.of(2, 1), 0, 0);
-    Dictionary written = new Dictionary(owner::leaveDictionary);
-    Dictionary read = new Dictionary(replay::leaveDictionary);
     OpenWindows open = new OpenWindows(0, 1);
     Random random = new Random(2);
     for (int entry = 0; entry < 100; entry++) {
@@ -105,13 +95,7 @@ class WindowRecorderTest {
               .mapToObj(i -> new Event(0, "m" + random.nextInt(1 << random.nextInt(24)), "r", i))
               .toList();
       List<Batch> batches = List.of(Batch.of(new BatchId("s", "t", entry), events));
-      Columns columns = Columns.of(batches, written, random.nextInt(Dictionary.FULL_SIZE));
-      owner.add(entryOf(columns, open), columns);
-      replay.add(
-          entryOf(columns, open), Columns.parse(new ArrayList<>(columns.items())).readInto(read));
-      if (columns.endsRun() || entry % 17 == 0) {
-        written.restart();
-      }
+      add(batches, open, owner, replay);
       if (random.nextBoolean()) {
         owner.measure();
       }
@@ -132,11 +116,12 @@ class WindowRecorderTest {
     WindowRecorder recorder =
         new WindowRecorder(new Layout(10_000, 1, 1, 1), FoldSettings.of(1, 1), 0, 0);
 
-    List<WeakReference<Columns>> entries = new ArrayList<>();
+    List<WeakReference<List<String>>> entries = new ArrayList<>();
     for (int i = 0; i < 400; i++) {
-      Columns columns = Columns.of(List.of(batch));
-      entries.add(new WeakReference<>(columns));
-      recorder.add(entryOf(columns, new OpenWindows(0, 1)), columns);
+      GroupEntry entry = Entries.of(new OpenWindows(0, 1), List.of(batch));
+      List<LoggedBatch> logged = Entries.batchesOf(entry);
+      entries.add(new WeakReference<>(logged.get(0).regions()));
+      recorder.add(entry, logged);
     }
     System.gc();
 
@@ -144,15 +129,12 @@ class WindowRecorderTest {
     assertThat(recorder.seal().summaries().events()).isEqualTo(400);
   }
 
-  static GroupEntry entryOf(Columns columns, OpenWindows open) {
-    return new GroupEntry(
-        GroupEntry.Kind.BATCHES,
-        open,
-        open.newest(),
-        0,
-        Stamp.NONE,
-        0,
-        SourcesBehind.NONE,
-        columns.items());
+  private static void add(
+      List<Batch> batches, OpenWindows open, WindowRecorder owner, WindowRecorder replay) {
+    GroupEntry entry = Entries.of(open, batches);
+    List<LoggedBatch> logged = new ArrayList<>();
+    BatchItems.of(batches, LiveLists.NONE, List.of(), logged);
+    owner.add(entry, logged);
+    replay.add(entry, Entries.batchesOf(GroupEntry.parse(entry.toBytes())));
   }
 }

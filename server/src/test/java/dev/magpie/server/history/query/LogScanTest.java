@@ -10,12 +10,8 @@ import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Rollup.Windows;
-import dev.magpie.server.group.entry.Columns;
-import dev.magpie.server.group.entry.Dictionary;
-import dev.magpie.server.group.entry.GroupEntry;
-import dev.magpie.server.group.entry.SourcesBehind;
+import dev.magpie.server.group.entry.Entries;
 import dev.magpie.server.history.replay.WindowEntries;
-import dev.magpie.server.retention.Stamp;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.Stage;
@@ -48,26 +44,12 @@ class LogScanTest {
   @BeforeAll
   static void writeLog() {
     Random random = new Random(1);
-    Dictionary names = new Dictionary();
     for (int index = 0; index < WINDOWS * ENTRIES_PER_WINDOW; index++) {
       long window = index / ENTRIES_PER_WINDOW;
-      if (index % ENTRIES_PER_WINDOW % 3 == 0) {
-        names.restart();
-      }
       List<Event> events = Stream.generate(() -> eventIn(window, random)).limit(5000).toList();
       EVENTS.addAll(events);
       Batch batch = Batch.of(new BatchId("api", "s", index), events);
-      LOG.add(
-          new GroupEntry(
-                  GroupEntry.Kind.BATCHES,
-                  new OpenWindows(window, window),
-                  window,
-                  0,
-                  Stamp.NONE,
-                  0,
-                  SourcesBehind.NONE,
-                  Columns.of(List.of(batch), names, Dictionary.FULL_SIZE).items())
-              .toBytes());
+      LOG.add(Entries.of(new OpenWindows(window, window), List.of(batch)).toBytes());
     }
   }
 

@@ -7,7 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.Entries;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.retention.Stamp;
@@ -36,7 +36,7 @@ class ReplaysTest {
         new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
     Replays.Reading steps =
         new Replays.Reading(
-            () -> completedFuture(reads.remove()), Replays.wholeBatches(), Runnable::run);
+            () -> completedFuture(reads.remove()), FilteredBatches.unfiltered(), Runnable::run);
 
     for (long sequence = 0; sequence < 20; sequence++) {
       assertThat(steps.next().join())
@@ -49,14 +49,6 @@ class ReplaysTest {
   private static GroupEntry ofOneLongName(int sequence) {
     List<Event> events = Collections.nCopies(10_000, new Event(0, "m".repeat(128), "r", 1));
     Batch batch = Batch.of(new BatchId("s", "t", sequence), events);
-    return new GroupEntry(
-        GroupEntry.Kind.BATCHES,
-        OpenWindows.ALL,
-        0,
-        0,
-        Stamp.NONE,
-        0,
-        SourcesBehind.NONE,
-        Columns.of(List.of(batch)).items());
+    return Entries.of(OpenWindows.ALL, List.of(batch));
   }
 }

@@ -1,0 +1,157 @@
+package dev.magpie.server.group.entry;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.CodedEvents;
+import dev.magpie.protocol.NameList;
+import dev.magpie.server.legacy.Format10Events;
+import dev.magpie.server.legacy.Format8Events;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The items of an entry of batches:
+ *
+ * <pre>
+ * senders, numbers         see {@link Heads}
+ * regions = text*          those that the entry's {@link NewLimits} call by number; packed
+ * events  = (length body)* the {@link CodedEvents} of each batch that has any, as they were sent
+ * </pre>
+ *
+ * Earlier formats list all of the entry's regions, and have several columns in place of the last
+ * item: {@link Format10Events} or {@link Format8Events}.
+ */
+public final class BatchItems {
+  private static final int REGIONS = 2;
+  private static final int EVENTS = 3;
+
+  /** The most that the retry info takes beside its token's name. */
+  private static final int RETRY_INFO_BYTES = 36;
+
+  /** About the most that an event's merchant takes in an entry beyond what it took in its batch. */
+  private static final int MERCHANT_BYTES = 3;
+
+  /**
+   * The most that an event's numbers take. Each counts for at least this, since form 6 can hold it
+   * in under a byte, and an entry's size must also bound the work of whoever reads it.
+   */
+  private static final int EVENT_BYTES = 16;
+
+  private BatchItems() {}
+
+  /**
+   * What a batch counts for when an entry is filled. A full entry and the largest batch together
+   * still fit the log, in either format.
+   */
+  public static int bytesOf(Batch batch) {
+    CodedEvents coded = batch.coded();
+    int numberBytes =
+        coded == null ? batch.numbers().length() : coded.ownBytes() + EVENT_BYTES * batch.size();
+    int most = batch.bytes().length + numberBytes + MERCHANT_BYTES * batch.size();
+    return Math.max(most, EVENT_BYTES * batch.size())
+        + batch.spans().bytes().length
+        + RETRY_INFO_BYTES
+        + batch.retryInfo().token().length();
+  }
+
+  /**
+   * For format 11. A batch of form 6 keeps its bytes, and its list must be live. One of an older
+   * form is encoded against the newest list of its audience.
+   *
+   * @param logged gets each batch as a reader of the entry will
+   */
+  public static List<byte[]> of(
+      List<Batch> batches, LiveLists lists, Collection<String> regions, List<LoggedBatch> logged) {
+    List<CodedEvents> bodies = new ArrayList<>(batches.size());
+    int bytes = 0;
+    for (Batch batch : batches) {
+      if (batch.size() == 0) {
+        logged.add(LoggedBatch.withoutEvents(batch));
+        continue;
+      }
+      NameList list =
+          batch.coded() == null
+              ? lists.newestOf(batch.limits().audience())
+              : Objects.requireNonNull(lists.find(batch.listId()), "a batch's list is not live");
+      CodedEvents body = CodedEvents.of(batch, list);
+      logged.add(LoggedBatch.of(batch, body, list));
+      bodies.add(body);
+      bytes += Integer.BYTES + body.length();
+    }
+    ByteSink events = new ByteSink(bytes);
+    bodies.forEach(body -> body.writeTo(events.unsigned(body.length())));
+    List<byte[]> items = beginWith(batches, regions);
+    items.add(events.toBytes());
+    return items;
+  }
+
+  /**
+   * That format has no place for labels and amounts.
+   *
+   * @param numbered the regions so far, in order, to which the batches' others are added
+   */
+  public static List<byte[]> ofFormat10(List<Batch> batches, Map<String, Integer> numbered) {
+    List<Batch> spelt =
+        batches.stream()
+            .filter(batch -> batch.size() > 0)
+            .map(batch -> batch.coded() == null ? batch : batch.spelt())
+            .toList();
+    List<byte[]> columns = Format10Events.write(spelt, numbered);
+    List<byte[]> items = beginWith(batches, numbered.keySet());
+    for (int i = 0; i < columns.size(); i++) {
+      items.add(i < Format10Events.PACKED_COLUMNS ? Packing.pack(columns.get(i)) : columns.get(i));
+    }
+    return items;
+  }
+
+  private static List<byte[]> beginWith(List<Batch> heads, Collection<String> regions) {
+    List<byte[]> items = new ArrayList<>();
+    Heads.pack(heads, items);
+    ByteSink names = new ByteSink(16 * regions.size());
+    regions.forEach(names::text);
+    items.add(Packing.pack(names.toBytes()));
+    return items;
+  }
+
+  static List<? extends BatchHead> headsIn(List<byte[]> items) {
+    return Heads.unpack(items.get(0), items.get(1));
+  }
+
+  static List<String> regionsIn(List<byte[]> items) {
+    List<String> regions = new ArrayList<>();
+    for (ByteSource in = new ByteSource(Packing.unpack(items.get(REGIONS))); in.hasMore(); ) {
+      regions.add(in.text());
+    }
+    return regions;
+  }
+
+  /** The items that hold the events, unpacked: one in format 11. */
+  static List<byte[]> eventsIn(List<byte[]> items) {
+    List<byte[]> columns = new ArrayList<>();
+    for (int i = EVENTS; i < items.size(); i++) {
+      columns.add(isPacked(items, i) ? Packing.unpack(items.get(i)) : items.get(i));
+    }
+    return columns;
+  }
+
+  static int plainBytesOf(List<byte[]> items) {
+    int bytes = 0;
+    for (int i = 0; i < items.size(); i++) {
+      bytes += isPacked(items, i) ? Packing.plainSize(items.get(i)) : items.get(i).length;
+    }
+    return bytes;
+  }
+
+  private static boolean isPacked(List<byte[]> items, int item) {
+    return switch (items.size() - EVENTS) {
+      case 1 -> item < EVENTS;
+      case Format8Events.COLUMNS -> true;
+      default -> item < EVENTS + Format10Events.PACKED_COLUMNS;
+    };
+  }
+}

@@ -1,0 +1,190 @@
+package dev.magpie.server.group.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.group.Directories;
+import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.LiveList;
+import dev.magpie.server.group.entry.LiveLists;
+import dev.magpie.server.group.entry.SourcesBehind;
+import dev.magpie.server.group.window.SlowLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A reader that begins where a window does must know the lists that the owner knew. */
+class LoggedListsTest {
+  private static final long WINDOW_MS = 10_000;
+
+  private final Random random = new Random(1);
+  private final List<byte[]> log = new ArrayList<>();
+  private long window;
+  private long sequence;
+  private int format = Version.FORMAT;
+  private final GroupState owner = newState(0);
+
+  @Test
+  void whereverALogEndsItsReplayHasTheOwnersListsAndMakesTheSamePart() {
+    seal(0, true);
+    for (long id = 1; window < 12; ) {
+      if (random.nextInt(8) == 0) {
+        List<LiveList> next = new ArrayList<>(owner.lists().all());
+        next.removeIf(live -> random.nextInt(3) == 0);
+        next.add(listOf(id++));
+        append(owner.changeLists(new LiveLists(next)));
+      }
+      List<LiveList> live = owner.lists().all();
+      int picked = random.nextInt(live.size() + 1);
+      save(picked < live.size() ? live.get(picked).list() : NameList.NONE, random.nextInt(9) == 0);
+      assertThat(replayFrom(window).lists()).isEqualTo(owner.lists());
+      if (random.nextInt(10) == 0) {
+        LiveLists before = owner.lists();
+        int written = log.size();
+        seal(window + 1, true);
+        assertThat(replayFrom(window - 1).release(window - 1).seal().toBytes())
+            .isEqualTo(owner.release(window - 1).seal().toBytes());
+        for (int end = written; end <= log.size(); end++) {
+          long oldest = GroupEntry.parseHead(log.get(end - 1)).open().oldest();
+          assertThat(replay(oldest, end).lists()).as("up to entry %d", end).isEqualTo(before);
+        }
+      }
+    }
+  }
+
+  @Test
+  void withoutRoomTheyLapseAtTheSealForEveryone() {
+    seal(0, true);
+    append(owner.changeLists(new LiveLists(List.of(listOf(1)))));
+    int written = log.size();
+    seal(1, false);
+
+    assertThat(log).hasSize(written + 1);
+    assertThat(List.of(owner, replayFrom(0), replayFrom(1)))
+        .allMatch(state -> state.lists().equals(LiveLists.NONE));
+  }
+
+  @Test
+  void theyAreChargedToTheOwnerAndToAReplay() {
+    seal(0, true);
+    long ownerBytes = owner.heapBytes();
+    long replayBytes = replayFrom(0).heapBytes();
+    LiveList live = listOf(1);
+    append(owner.changeLists(new LiveLists(List.of(live))));
+
+    assertThat(owner.heapBytes() - ownerBytes).isEqualTo(live.list().heapBytes());
+    assertThat(replayFrom(0).heapBytes() - replayBytes).isEqualTo(live.list().heapBytes());
+  }
+
+  @Test
+  void aLogTakesForm6ButNoListUntilItsFirstSealAfterFinalizing() {
+    LiveLists lists = new LiveLists(List.of(listOf(1)));
+    format = Version.PREVIOUS_FORMAT;
+    seal(0, true);
+    format = Version.FORMAT;
+    save(NameList.NONE, true);
+    assertThat(GroupEntry.parseHead(log.get(log.size() - 1)).format())
+        .isEqualTo(Version.PREVIOUS_FORMAT);
+    assertThat(owner.canLog(lists)).isFalse();
+
+    seal(1, true);
+    assertThat(owner.canLog(lists)).isTrue();
+    append(owner.changeLists(lists));
+    save(lists.newestOf(""), false);
+    seal(2, true);
+
+    // That window has entries of both formats.
+    assertThat(replayFrom(1).release(1).seal().toBytes())
+        .isEqualTo(owner.release(1).seal().toBytes());
+  }
+
+  private LiveList listOf(long id) {
+    List<String> merchants =
+        IntStream.generate(() -> random.nextInt(500))
+            .distinct()
+            .limit(200)
+            .mapToObj(i -> "m" + i)
+            .toList();
+    return new LiveList("", NameList.of(id, List.of("r" + id % 3), merchants, List.of()));
+  }
+
+  /** One batch of form 6, and one that the owner must convert. */
+  private void save(NameList list, boolean reachesNextWindow) {
+    BatchBuilder builder = new BatchBuilder();
+    for (int i = 0; i < 100; i++) {
+      long timeMs = window * WINDOW_MS + random.nextLong((reachesNextWindow ? 2 : 1) * WINDOW_MS);
+      builder.add(new Event(timeMs, "m" + random.nextInt(500), "r" + random.nextInt(3), i));
+    }
+    long nowMs = window * WINDOW_MS;
+    BatchId id = new BatchId("api", BatchId.RAW, sequence++);
+    List<Batch> batches =
+        List.of(
+            Batch.parse(builder.toCoded(id, 0, nowMs, Batch.NO_WATERMARK, list, null))
+                .withList(list),
+            Batch.parse(builder.toBytes(new BatchId("api", "rows", sequence), 0)));
+    OpenWindows open = owner.openWindows();
+    batches.forEach(batch -> owner.keepListsFor(batch, open, this::append));
+    batches.forEach(batch -> owner.sessions().add(batch, open));
+    owner.append(batches, open, SlowLimits.NONE.orElse(region -> 90L), this::append);
+  }
+
+  private void seal(long below, boolean hasRoom) {
+    window = below;
+    owner
+        .sealBelow(below, log.size(), hasRoom, Long.MAX_VALUE, unused -> SourcesBehind.NONE)
+        .forEach(this::append);
+  }
+
+  private void append(GroupEntry entry) {
+    log.add(entry.toBytes());
+  }
+
+  private GroupState replayFrom(long first) {
+    return replay(first, log.size());
+  }
+
+  /** Begins where a {@link Follower} would. */
+  private GroupState replay(long first, int end) {
+    int from = 0;
+    while (GroupEntry.parseHead(log.get(from)).reached() < first) {
+      from++;
+    }
+    from = (int) Math.min(from, GroupEntry.parseHead(log.get(end - 1)).checkpoint());
+    GroupState.Replayer replayer = newState(first).new Replayer(from);
+    log.subList(from, end).forEach(entry -> replayer.apply(GroupEntry.parse(entry), first - 1));
+    assertThat(replayer.state().sessions().nextSequenceOf("api", BatchId.RAW)).isEqualTo(sequence);
+    return replayer.finish();
+  }
+
+  @SuppressWarnings("NullAway")
+  private GroupState newState(long first) {
+    ClusterSettings settings =
+        new ClusterSettings(Layout.of(WINDOW_MS, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
+    Context context =
+        new Context(
+            "n",
+            settings,
+            0,
+            Directories.empty(),
+            null,
+            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> format),
+            () -> window * WINDOW_MS,
+            Runnable::run,
+            new HeapShares(2L << 30));
+    return new GroupState(context, 0, first);
+  }
+}
