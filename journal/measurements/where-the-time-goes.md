@@ -9,7 +9,7 @@ At that size, which step between a window's end and its result takes the time, a
 Forty servers and forty senders with four cores each are the smallest cluster that can say. The rate rises in steps on warm nodes.
 No machine is replaced, whatever its speed.
 
-The nodes log each step of a close (`Timeline`), `scripts/scaling/threads` samples each machine's processors and threads, and `scripts/scaling/phases` makes the tables.
+The nodes log each step of a close (`Steps`), `scripts/scaling/threads` samples each machine's processors and threads, and `scripts/scaling/phases` makes the tables.
 A window *closes* in a group when its senders are done. It is *sealed* when that is durable, and *summarised* when the group's part is ready.
 The publisher has *gathered* it when all parts have come, and each node has *shown* it when it can answer a reader.
 

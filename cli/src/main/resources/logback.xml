@@ -15,7 +15,7 @@
   </appender>
 
   <logger name="dev.magpie" level="${MAGPIE_LOG:-INFO}"/>
-  <logger name="dev.magpie.server.Timeline" level="${magpie.timeline:-INFO}"/>
+  <logger name="dev.magpie.server.Steps" level="${magpie.timeline:-INFO}"/>
 
   <!-- Their warnings tell of each election and closed connection, so only their errors are shown. -->
   <logger name="org.apache.bookkeeper" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>

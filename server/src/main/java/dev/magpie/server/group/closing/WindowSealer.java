@@ -8,7 +8,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
-import dev.magpie.server.Timeline;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.SharedSettings;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -190,7 +190,7 @@ public final class WindowSealer {
       return context.timeMs() + WindowJudge.STEP_MS;
     }
     if (first.window() > state.oldestOpen() && ration.take()) {
-      Timeline.note(context, first.window() - 1, "closed", term.log());
+      Steps.note(context, first.window() - 1, "closed", term.log());
       sealBelow(first.window());
     }
     return first.closesMs();

@@ -8,7 +8,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
-import dev.magpie.server.Timeline;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -317,7 +317,7 @@ final class GroupOwner {
     term.takeOver(
         context.logs(),
         () -> {
-          Timeline.note(context, "fenced", term.log());
+          Steps.note(context, "fenced", term.log());
           term.after(follower.finish(term), state -> new Serving(state).begin());
         });
   }
@@ -393,7 +393,7 @@ final class GroupOwner {
       term.atEnd(() -> saver.refuseAll(moved()));
       sealer.begin(nodeStartedMs);
       term.beginServing();
-      Timeline.note(context, "served", term.log());
+      Steps.note(context, "served", term.log());
       serving.complete(this);
       saver.saveWaiting();
       tick();

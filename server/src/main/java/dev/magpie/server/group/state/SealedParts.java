@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.Timeline;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.entry.EntryReader;
@@ -178,7 +178,7 @@ public final class SealedParts {
 
   private void seal(long window, Folding folding) {
     long charge = folding.charge();
-    Timeline.note(context, window, "sealed", term.log());
+    Steps.note(context, window, "sealed", term.log());
     finish(window, folding.part());
     CompletableFuture<List<ShardTable>> whole =
         folding.part().thenApply(part -> folding.recorder().tables());
@@ -393,7 +393,7 @@ public final class SealedParts {
         work,
         made -> {
           if (part.complete(made)) {
-            Timeline.note(context, window, "summarised", term.log());
+            Steps.note(context, window, "summarised", term.log());
             keep(window, made.heapBytes());
           }
         },

@@ -6,7 +6,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
-import dev.magpie.server.Timeline;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -149,7 +149,7 @@ public final class Publisher {
       Predicate<String> isRegion) {
     Runnable resume =
         () -> {
-          Timeline.note(context, "fenced", term.log());
+          Steps.note(context, "fenced", term.log());
           long window = context.firstWindow() + term.nextIndex() - 1;
           CompletableFuture<LoggedBaseline> baseline =
               LoggedBaseline.read(context, feed, window, isRegion);
@@ -183,7 +183,7 @@ public final class Publisher {
     Arrays.fill(progressMs, lastTickMs);
     term.atEnd(() -> feed.setWaitingFor(List.of()));
     term.beginServing();
-    Timeline.note(context, "served", term.log());
+    Steps.note(context, "served", term.log());
     term.repeat(TICK_MS, this::tick);
     term.repeat(feed.expiryPauseMs(), this::trim);
   }
@@ -380,7 +380,7 @@ public final class Publisher {
         .filter(collector::hasLost)
         .forEach(group -> lossPassedMs[group] = loop.nowMs());
     folding = true;
-    Timeline.note(context, window, "gathered", term.log());
+    Steps.note(context, window, "gathered", term.log());
     term.after(
         CompletableFuture.completedFuture(parts)
             .thenComposeAsync(all -> prepare(window, all), context.compute()),
@@ -401,7 +401,7 @@ public final class Publisher {
       throw new IllegalStateException("window " + window + " is not reserved");
     }
     explainIfLate(collector);
-    Timeline.note(context, window, "merged", term.log());
+    Steps.note(context, window, "merged", term.log());
     ResultEntry.Head head = expiry.head(ration.spell());
     LoggedBaseline.Ref baseline = usual.refFor(window, prepared.baseline(), head.expired());
     feed.learnLimits(window, usual.baseline().limits());
@@ -442,7 +442,7 @@ public final class Publisher {
     WindowCounts counts =
         EarlyWindows.mark(context, window, root.summaries().events(), root.counts());
     WindowResult first = Results.of(layout, root.summaries(), counts, false, bytes);
-    Timeline.note(context, window, "ranked", term.log());
+    Steps.note(context, window, "ranked", term.log());
     List<WindowResult.Merchant> top = first.topMerchants();
     if (!context.settings().secondRound()
         || !first.complete()

@@ -3,7 +3,7 @@ package dev.magpie.server.result.publish;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
-import dev.magpie.server.Timeline;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.SharedSettings;
@@ -313,7 +313,7 @@ public final class ResultFeed {
     // Only now, so that the latest window never seems to have expired.
     expired.accumulateAndGet(gone, Expired::max);
     if (before < window) {
-      Timeline.note(context, window, "shown", Context.RESULTS_LOG);
+      Steps.note(context, window, "shown", Context.RESULTS_LOG);
       if (learnedMs != Long.MIN_VALUE) {
         freshnessMs = OptionalLong.of(context.timeMs() - context.layout().endOf(window));
         arrivalsMs.put(

@@ -9,10 +9,10 @@ import org.slf4j.LoggerFactory;
  * some twenty lines a window on each node, so it is off unless {@code -Dmagpie.timeline=debug} is
  * given. Turn it on to learn why results are late (journal/measurements/where-the-time-goes.md).
  */
-public final class Timeline {
-  private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
+public final class Steps {
+  private static final Logger LOG = LoggerFactory.getLogger(Steps.class);
 
-  private Timeline() {}
+  private Steps() {}
 
   /** For a step of a takeover, which is put down to the window whose end is nearest. */
   public static void note(Context context, String step, Object subject) {
