@@ -1,4 +1,5 @@
 // Holds each event until its fate is known, and counts the fates.
+import { WITHDRAWN_LIST } from "./wire.js";
 
 /** @import { Stats } from "./index.js" */
 /** @import { Settings } from "./settings.js" */
@@ -12,7 +13,7 @@
  * @property {number} [partOf] the number under which its events were first sent, and refused
  * @property {boolean} [followsDrop] events were dropped just before its first
  */
-/** @typedef {Batch & {frame: Buffer, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
+/** @typedef {Batch & {frame: Buffer, listId: string, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
 
 // With so few, no names can take a batch over the limits on bytes and regions.
 const BATCH_EVENTS = 4000;
@@ -142,6 +143,7 @@ function remainder({ events, attempts }, answer) {
   }
   // A node withdraws a batch before it calls it too large, which settles every attempt.
   if (answer.status === 413 && events.length > 1) return [[events.slice(0, events.length >> 1), events.slice(events.length >> 1)], "refused"];
+  if (answer.field === WITHDRAWN_LIST) return [[events], "refused"];
   if (answer.field === "withdrawn") return [byRegion(events), "refused"];
   // Any other refusal speaks for one attempt, and an earlier one may have been saved.
   if (answer.status === 409 || (attempts > 1 && answer.field !== "withdrawn_regions")) return [[], "unknown"];

@@ -1,10 +1,12 @@
 // Sends one session's batches until each is settled. None of its timers or sockets keeps the process alive.
 import { randomBytes, randomInt } from "node:crypto";
 import { nowMs } from "./clock.js";
+import { encodeCoded } from "./coded.js";
 import { connect } from "./link.js";
+import { NameList } from "./list.js";
 import { Nodes } from "./nodes.js";
 import { Gaps, Watermark } from "./watermark.js";
-import { encodeBatch, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK } from "./wire.js";
+import { encodeRows, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST } from "./wire.js";
 
 /** @import { ClusterClock } from "./clock.js" */
 /** @import { Link } from "./link.js" */
@@ -48,6 +50,9 @@ export class Sender {
   #link;
   /** @type {ClusterClock | undefined} */
   #lastClock;
+  #sendsCoded = false;
+  #list = new NameList();
+  #askedIntervalMs = 0;
 
   // Each client has its own phases, so that a fleet does not send all at once.
   #phase = Math.random();
@@ -166,6 +171,7 @@ export class Sender {
    */
   #greeted(greeting, link) {
     this.#nodes.greeted(greeting);
+    this.#sendsCoded = greeting.takesCoded;
     this.#heard();
     if (this.#link) return;
     if (link.clock.isVague && this.#vagueGreetings < MOST_VAGUE_GREETINGS) {
@@ -239,7 +245,7 @@ export class Sender {
    * @param {number} now
    */
   #nextCutMs({ windowMs, clock }, now) {
-    const intervalMs = this.#settings.batchIntervalMs;
+    const intervalMs = Math.max(this.#settings.batchIntervalMs, this.#askedIntervalMs);
     const windowEndsInMs = windowMs - ((now + clock.offsetMs - this.#watermark.trailsMs - this.#afterWindowMs) % windowMs + windowMs) % windowMs;
     return now + Math.min(intervalMs - (Math.floor(now + this.#phase * intervalMs) % intervalMs), windowEndsInMs);
   }
@@ -260,7 +266,9 @@ export class Sender {
     const watermarkMs = outbox.ready.length > 1 || outbox.isAtDrop() ? NO_WATERMARK : this.#watermarkMs(link);
     const stampMs = nowMs() + link.clock.offsetMs;
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
-    const sent = { ...batch, frame: encodeBatch(head, batch.events, batch.offsetMs), attempts: 0, sentAtMs: 0, inFlight: false };
+    // Every try has these bytes, whatever a later greeting offers.
+    const frame = this.#sendsCoded ? encodeCoded(head, batch.events, batch.offsetMs, this.#list) : encodeRows(head, batch.events, batch.offsetMs);
+    const sent = { ...batch, frame, listId: this.#list.id, attempts: 0, sentAtMs: 0, inFlight: false };
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
     outbox.sent.set(this.#sequence++, sent);
@@ -348,5 +356,16 @@ export class Sender {
     // Its watermark was refused with it, or counts only once a later batch says what is settled.
     if ((answer.status !== 200 && batch.events.length > 0) || batch.partOf !== undefined) [this.#sentWatermarkMs, this.#watermarkDue] = [NO_WATERMARK, true];
     if (answer.field === "stamp") this.#nodes.reconnect();
+    this.#followAdvice(answer, batch);
+  }
+
+  /**
+   * @param {Answer} answer
+   * @param {SentBatch} batch
+   */
+  #followAdvice(answer, batch) {
+    if (answer.field === WITHDRAWN_LIST && batch.listId === this.#list.id) this.#list = new NameList();
+    this.#askedIntervalMs = answer.intervalMs ?? this.#askedIntervalMs;
+    for (const piece of answer.pieces ?? []) this.#list = this.#list.after(piece);
   }
 }

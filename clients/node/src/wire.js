@@ -1,14 +1,20 @@
 // The bytes of the binary protocol, as docs/design/binary-protocol.md specifies them.
+import { FrameWriter, Reader } from "./bytes.js";
+import { readPiece } from "./list.js";
+
+/** @import { Piece } from "./list.js" */
 
 export const MAX_NAME_BYTES = 128;
 export const LATENCY_LIMIT_US = 2 ** 40;
 export const NO_SEQUENCE = -1;
 export const NO_WATERMARK = -Infinity;
 export const LAST_WATERMARK = Infinity;
+export const CODED_FORM = 6;
+export const FAILED = 2;
+export const WITHDRAWN_LIST = "withdrawn_list";
 
 const MAX_REPLY_BYTES = 1 << 20;
-const ROWS_WITH_WATERMARK = 3;
-const FAILED = 2;
+const ROWS_FORM = 3;
 
 /**
  * @typedef {object} Event
@@ -21,12 +27,14 @@ const FAILED = 2;
  * @property {boolean} failed
  */
 
-/** @typedef {{windowMs: number, timeMs: number, cluster: string, nodes: string[], generation: number}} Greeting */
+/** @typedef {{windowMs: number, timeMs: number, cluster: string, nodes: string[], generation: number, takesCoded: boolean}} Greeting */
+/** @typedef {{source: string, session: string, sequence: number, settledBelow: number, stampMs: number, watermarkMs: number}} Head */
 
 /**
  * A receipt, which has the status 200, or a refusal. A refusal that lists withdrawn events has a receipt for the others.
  * @typedef {{sequence: number, status: number, field: string, detail: string, betterNode: string,
- *   withdrawn: number[], saved: number, redated: number, timeMs?: number, barredRegions?: Set<string>}} Answer
+ *   withdrawn: number[], saved: number, redated: number, timeMs?: number, barredRegions?: Set<string>,
+ *   intervalMs?: number, pieces?: Piece[]}} Answer
  */
 
 /** @param {string | undefined} token */
@@ -37,19 +45,30 @@ export function opening(token) {
 }
 
 /**
- * @param {{source: string, session: string, sequence: number, settledBelow: number, stampMs: number, watermarkMs: number}} head
+ * Writes a batch up to its watermark.
+ * @param {number} form
+ * @param {Head} head
+ * @param {number} expectedBytes
+ */
+export function startBatch(form, head, expectedBytes) {
+  const out = new FrameWriter(expectedBytes);
+  out.unsigned(form).text(head.source).text(head.session).unsigned(head.sequence).unsigned(head.settledBelow).signed(head.stampMs);
+  const { watermarkMs } = head;
+  return Number.isFinite(watermarkMs) ? out.signed(watermarkMs) : out.large(watermarkMs === LAST_WATERMARK ? 2n ** 63n - 1n : -(2n ** 63n));
+}
+
+/**
+ * @param {Head} head
  * @param {Event[]} events
  * @param {number} offsetMs turns the monotonic clock into the cluster's time
  */
-export function encodeBatch(head, events, offsetMs) {
+export function encodeRows(head, events, offsetMs) {
   /** @type {Map<string, number>} */
   const regions = new Map();
   for (const { region } of events) {
     if (!regions.has(region)) regions.set(region, regions.size);
   }
-  const out = new FrameWriter(1024 + 24 * events.length);
-  out.unsigned(ROWS_WITH_WATERMARK).text(head.source).text(head.session).unsigned(head.sequence).unsigned(head.settledBelow);
-  out.signed(head.stampMs).watermark(head.watermarkMs).unsigned(regions.size);
+  const out = startBatch(ROWS_FORM, head, 1024 + 24 * events.length).unsigned(regions.size);
   for (const region of regions.keys()) out.text(region);
   out.unsigned(events.length);
   let previousMs = 0;
@@ -65,64 +84,9 @@ export function encodeBatch(head, events, offsetMs) {
   return out.frame();
 }
 
-class FrameWriter {
-  #bytes;
-  #at = 4;
-
-  /** @param {number} expectedBytes */
-  constructor(expectedBytes) {
-    this.#bytes = Buffer.allocUnsafe(expectedBytes);
-  }
-
-  /** @param {number} value */
-  unsigned(value) {
-    if (this.#bytes.length - this.#at < 10 + MAX_NAME_BYTES) this.#bytes = Buffer.concat([this.#bytes], 2 * this.#bytes.length);
-    for (; value > 0x7f; value = Math.floor(value / 0x80)) this.#bytes[this.#at++] = value | 0x80;
-    this.#bytes[this.#at++] = value;
-    return this;
-  }
-
-  /**
-   * Writes a difference, which may be too large for a number to hold exactly.
-   * @param {number} value
-   */
-  signed(value, minus = 0) {
-    const step = value - minus;
-    return Math.abs(step) < 2 ** 52 ? this.unsigned(step < 0 ? -2 * step - 1 : 2 * step) : this.#large(BigInt(value) - BigInt(minus));
-  }
-
-  /** @param {number} timeMs */
-  watermark(timeMs) {
-    return Number.isFinite(timeMs) ? this.signed(timeMs) : this.#large(timeMs === LAST_WATERMARK ? 2n ** 63n - 1n : -(2n ** 63n));
-  }
-
-  /** @param {string} name for which writing its length makes room */
-  text(name) {
-    this.unsigned(Buffer.byteLength(name));
-    this.#at += this.#bytes.write(name, this.#at);
-    return this;
-  }
-
-  frame() {
-    this.#bytes.writeUInt32BE(this.#at - 4);
-    return this.#bytes.subarray(0, this.#at);
-  }
-
-  /** @param {bigint} value at least 2^52 from zero */
-  #large(value) {
-    const bits = (value << 1n) ^ (value >> 63n);
-    // The lowest 28 bits, with a fifth byte that only makes the fourth say that more follow.
-    this.unsigned(Number(BigInt.asUintN(28, bits)) + 2 ** 28);
-    this.#at--;
-    return this.unsigned(Number(bits >> 28n));
-  }
-}
-
 /** Turns a connection's bytes into replies. */
 export class ReplyReader {
   #received = Buffer.alloc(0);
-  #payload = Buffer.alloc(0);
-  #at = 0;
 
   /**
    * @param {Buffer} data
@@ -134,70 +98,38 @@ export class ReplyReader {
       const length = this.#received.readUInt32BE();
       if (length > MAX_REPLY_BYTES) throw new Error("it does not answer in Magpie's binary protocol");
       if (this.#received.length < 4 + length) return;
-      this.#payload = this.#received.subarray(4, 4 + length);
+      const payload = this.#received.subarray(4, 4 + length);
       this.#received = this.#received.subarray(4 + length);
-      this.#at = 0;
-      yield this.#reply();
+      yield readReply(new Reader(payload));
     }
   }
+}
 
-  /** @returns {Greeting | Answer} */
-  #reply() {
-    const kind = this.#unsigned();
-    if (kind === 0) {
-      const [windowMs] = [this.#unsigned(), this.#unsigned()];
-      return { windowMs, timeMs: this.#signed(), cluster: this.#text(), nodes: this.#list(() => this.#text()), generation: this.#unsigned() };
-    }
-    const [sequence] = [this.#signed(), this.#unsigned()];
-    if (kind === 1) {
-      const saved = { sequence, status: 200, field: "", detail: "", withdrawn: [], ...this.#receipt(), betterNode: this.#optionalText() };
-      return { ...saved, timeMs: this.#at === this.#payload.length ? 0 : this.#unsigned() };
-    }
-    if (kind !== 2) throw new Error("it sent an unknown kind of reply");
-    const refusal = { sequence, status: this.#unsigned(), field: this.#text(), detail: this.#text(), betterNode: this.#optionalText() };
-    if (this.#at === this.#payload.length) return { ...refusal, withdrawn: [], saved: 0, redated: 0 };
-    const answer = { ...refusal, withdrawn: this.#list(() => this.#unsigned()), ...this.#receipt() };
-    return this.#at === this.#payload.length ? answer : { ...answer, barredRegions: new Set(this.#list(() => this.#text())) };
+/**
+ * @param {Reader} reader
+ * @returns {Greeting | Answer}
+ */
+function readReply(reader) {
+  const kind = reader.unsigned();
+  if (kind === 0) {
+    const [windowMs, , timeMs, cluster] = [reader.unsigned(), reader.unsigned(), reader.signed(), reader.text()];
+    const [nodes, generation] = [reader.list(() => reader.text()), reader.unsigned()];
+    return { windowMs, timeMs, cluster, nodes, generation, takesCoded: reader.optionalUnsigned() >= CODED_FORM };
   }
+  const [sequence] = [reader.signed(), reader.unsigned()];
+  if (kind === 1) {
+    const saved = { sequence, status: 200, field: "", detail: "", withdrawn: [], ...readReceipt(reader), betterNode: reader.optionalText() };
+    const [timeMs, intervalMs] = [reader.optionalUnsigned(), reader.optionalUnsigned()];
+    return { ...saved, timeMs, intervalMs, pieces: reader.list(() => readPiece(reader), reader.optionalUnsigned()) };
+  }
+  if (kind !== 2) throw new Error("it sent an unknown kind of reply");
+  const refusal = { sequence, status: reader.unsigned(), field: reader.text(), detail: reader.text(), betterNode: reader.optionalText() };
+  if (!reader.hasMore()) return { ...refusal, withdrawn: [], saved: 0, redated: 0 };
+  const answer = { ...refusal, withdrawn: reader.list(() => reader.unsigned()), ...readReceipt(reader) };
+  return reader.hasMore() ? { ...answer, barredRegions: new Set(reader.list(() => reader.text())) } : answer;
+}
 
-  #receipt() {
-    return { saved: this.#unsigned(), redated: this.#list(() => [this.#unsigned(), this.#signed()]).length };
-  }
-
-  /**
-   * @template T
-   * @param {() => T} item
-   */
-  #list(item) {
-    return Array.from({ length: this.#unsigned() }, item);
-  }
-
-  /** @param {number} count */
-  #skip(count) {
-    this.#at += count;
-    if (this.#at > this.#payload.length) throw new Error("it sent a reply that ends too soon");
-    return this.#at - count;
-  }
-
-  #unsigned() {
-    for (let value = 0, weight = 1; weight < 2 ** 64; weight *= 0x80) {
-      const byte = this.#payload.readUInt8(this.#skip(1));
-      value += (byte & 0x7f) * weight;
-      if (byte < 0x80) return value;
-    }
-    throw new Error("it sent a number of over 64 bits");
-  }
-
-  #signed() {
-    const value = this.#unsigned();
-    return value % 2 ? -(value + 1) / 2 : value / 2;
-  }
-
-  #text() {
-    return this.#payload.toString("utf8", this.#skip(this.#unsigned()), this.#at);
-  }
-
-  #optionalText() {
-    return this.#at < this.#payload.length ? this.#text() : "";
-  }
+/** @param {Reader} reader */
+function readReceipt(reader) {
+  return { saved: reader.unsigned(), redated: reader.list(() => [reader.unsigned(), reader.signed()]).length };
 }

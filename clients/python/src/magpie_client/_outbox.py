@@ -5,7 +5,7 @@ from collections import Counter, deque
 from dataclasses import dataclass
 
 from ._log import Log
-from ._wire import Answer, Event
+from ._wire import WITHDRAWN_LIST, Answer, Event
 
 # With so few, no names can take a batch over the limits on bytes and regions.
 _BATCH_EVENTS = 4000
@@ -44,6 +44,7 @@ class Batch:
     part_of: int | None = None  # the number under which its events were first sent, and refused
     follows_drop: bool = False  # events were dropped just before its first
     frame: bytes = b""
+    list_id: bytes = b""  # of the list that the frame uses
     attempts: int = 0
     sent_at_ms: int = 0
     in_flight: bool = False
@@ -203,6 +204,8 @@ def _remainder(batch: Batch, answer: Answer) -> tuple[list[list[Event]], str]:
     # A node withdraws a batch before it calls it too large, which settles every attempt.
     if answer.status == 413 and len(events) > 1:
         return [events[:len(events) // 2], events[len(events) // 2:]], "refused"
+    if answer.field == WITHDRAWN_LIST:
+        return [events], "refused"
     if answer.field == "withdrawn":
         return _by_region(events), "refused"
     # Any other refusal speaks for one attempt, and an earlier one may have been saved.

@@ -8,7 +8,9 @@ import threading
 
 from . import _uwsgi, _wire
 from ._clock import ClusterClock, now_ms
+from ._coded import encode_coded
 from ._link import Link, Waiter
+from ._list import NameList
 from ._log import SENDING_THREAD, Log
 from ._nodes import ClusterPin, Nodes
 from ._outbox import Batch, Outbox
@@ -52,9 +54,12 @@ class Sender:
         self._vague_greetings = 0
         self._sequence = 0
         self._end_at_ms = math.inf
+        self._sends_coded = False
+        self._list = NameList()
+        self._asked_interval_ms = 0
 
         # Each client has its own phases, so that a fleet does not send all at once.
-        self._phase_ms = _RANDOM.randrange(settings.batch_interval_ms)
+        self._phase = _RANDOM.random()
         self._after_window_ms = _RANDOM.randint(10, 30)
         self._cut_at_ms = 0
         self._cut_due = self._watermark_due = False
@@ -160,7 +165,7 @@ class Sender:
         except TimeoutError:
             self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
             raise
-        self._pin.check(self._link.greeting)
+        self._take_greeting(self._link.greeting)
         if self._link.clock.is_vague and self._vague_greetings < _MOST_VAGUE_GREETINGS:
             # An event that has been sent keeps its date, so a quicker greeting is worth another try.
             self._vague_greetings += 1
@@ -175,6 +180,10 @@ class Sender:
         self._advanced_at_ms = self._cut_at_ms = now_ms()
         if not self.outbox.sent:
             self._trouble_since_ms = None
+
+    def _take_greeting(self, greeting: _wire.Greeting) -> None:
+        self._pin.check(greeting)
+        self._sends_coded = greeting.takes_coded
 
     def _disconnect(self) -> None:
         if self._link:
@@ -215,7 +224,7 @@ class Sender:
         now = now_ms()
         for reply in link.replies():
             if isinstance(reply, _wire.Greeting):
-                self._pin.check(reply)
+                self._take_greeting(reply)
             else:
                 self._take(reply, link.clock)
         if self._awaits_reply() and now >= self._give_up_at_ms(link):
@@ -230,9 +239,9 @@ class Sender:
 
     def _next_cut_ms(self, link: Link, now: int) -> int:
         """At the interval, or as soon as the watermark can end a window."""
-        interval_ms, window_ms = self._settings.batch_interval_ms, link.greeting.window_ms
+        interval_ms, window_ms = max(self._settings.batch_interval_ms, self._asked_interval_ms), link.greeting.window_ms
         window_ends_in_ms = window_ms - (now + link.clock.offset_ms - self._watermark.trails_ms - self._after_window_ms) % window_ms
-        return now + min(interval_ms - (now - self._phase_ms) % interval_ms, window_ends_in_ms)
+        return now + min(interval_ms - (now + int(self._phase * interval_ms)) % interval_ms, window_ends_in_ms)
 
     def _send(self, link: Link) -> None:
         outbox = self.outbox
@@ -240,7 +249,7 @@ class Sender:
             if not unanswered.in_flight and self._may_send():
                 self._transmit(link, unanswered)
         while self._may_send() and self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
-            rows = _wire.encode_rows(batch.events, batch.offset_ms)
+            encoded = self._encode(batch)
             if batch.follows_drop:
                 self._gaps.add(self._sequence)
                 self._sequence += 1
@@ -249,7 +258,7 @@ class Sender:
             if len(outbox.ready) > 1 or outbox.is_at_drop():
                 watermark_ms = _wire.NO_WATERMARK
             batch.frame = _wire.encode_batch(
-                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms, watermark_ms, rows)
+                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms, watermark_ms, *encoded)
             if not outbox.number(self._sequence):
                 return
             if len(outbox.sent) == 1:
@@ -257,6 +266,13 @@ class Sender:
             self._sequence += 1
             self._sent_watermark_ms, self._watermark_due = watermark_ms, False
             self._transmit(link, batch)
+
+    def _encode(self, batch: Batch) -> tuple[int, bytes]:
+        """Only once for each number. Every try has these bytes, whatever a later greeting offers."""
+        if not self._sends_coded:
+            return _wire.ROWS_FORM, _wire.encode_rows(batch.events, batch.offset_ms)
+        batch.list_id = self._list.id
+        return _wire.CODED_FORM, encode_coded(batch.events, batch.offset_ms, self._list)
 
     def _may_send(self) -> bool:
         """A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none."""
@@ -337,3 +353,12 @@ class Sender:
             self._sent_watermark_ms, self._watermark_due = _wire.NO_WATERMARK, True
         if answer.field == "stamp":
             self._nodes.reconnect()
+        self._follow_advice(answer, batch)
+
+    def _follow_advice(self, answer: _wire.Answer, batch: Batch) -> None:
+        if answer.field == _wire.WITHDRAWN_LIST and batch.list_id == self._list.id:
+            self._list = NameList()
+        if answer.status == 200:
+            self._asked_interval_ms = answer.interval_ms
+        for piece in answer.pieces:
+            self._list = self._list.after(piece)

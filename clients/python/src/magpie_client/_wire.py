@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+from ._bytes import Reader, put_unsigned, signed, sized, unsigned
+from ._list import Piece
+
 MAX_NAME_BYTES = 128
 LATENCY_LIMIT_US = 1 << 40
 TIME_LIMIT_MS = 1 << 53
@@ -9,9 +12,10 @@ MAX_REPLY_BYTES = 1 << 20
 NO_SEQUENCE = -1
 NO_WATERMARK = -(1 << 63)
 LAST_WATERMARK = (1 << 63) - 1
-
-_ROWS_WITH_WATERMARK = 3
-_FAILED = 2
+ROWS_FORM = 3
+CODED_FORM = 6
+WITHDRAWN_LIST = "withdrawn_list"
+FAILED = 2
 
 # When it was recorded by the monotonic clock, its time if the caller gave one, merchant, region, latency, failed, and the system's time.
 Event = tuple[int, int | None, bytes, bytes, int, bool, int]
@@ -24,6 +28,7 @@ class Greeting:
     cluster: str
     nodes: list[str]
     generation: int
+    takes_coded: bool = False
 
 
 @dataclass(frozen=True)
@@ -40,16 +45,18 @@ class Answer:
     redated: int
     time_ms: int = 0  # the cluster's, if the node told it
     barred_regions: frozenset[bytes] = frozenset()
+    interval_ms: int = 0  # that the node asks for between batches
+    pieces: tuple[Piece, ...] = ()
 
 
 def opening(token: str | None) -> bytes:
     return b"\x89MGP\x02" if token is None else b"\x89MGT\x02" + _frame(token.encode())
 
 
-def encode_batch(source: bytes, session: bytes, sequence: int, settled_below: int, stamp_ms: int, watermark_ms: int, rows: bytes) -> bytes:
+def encode_batch(source: bytes, session: bytes, sequence: int, settled_below: int, stamp_ms: int, watermark_ms: int, form: int, body: bytes) -> bytes:
     return _frame(b"".join([
-        _unsigned(_ROWS_WITH_WATERMARK), _sized(source), _sized(session), _unsigned(sequence), _unsigned(settled_below),
-        _signed(stamp_ms), _signed(watermark_ms), rows]))
+        unsigned(form), sized(source), sized(session), unsigned(sequence), unsigned(settled_below),
+        signed(stamp_ms), signed(watermark_ms), body]))
 
 
 def encode_rows(events: list[Event], offset_ms: int) -> bytes:
@@ -63,12 +70,12 @@ def encode_rows(events: list[Event], offset_ms: int) -> bytes:
             time_ms = recorded_ms + offset_ms
         rows += _NAME_LENGTHS[len(merchant)]
         rows += merchant
-        rows += regions.get(region) or regions.setdefault(region, _unsigned(len(regions)))
-        rows += b"\0" if time_ms == previous_ms else _signed(time_ms - previous_ms)
+        rows += regions.get(region) or regions.setdefault(region, unsigned(len(regions)))
+        rows += b"\0" if time_ms == previous_ms else signed(time_ms - previous_ms)
         previous_ms = time_ms
-        _put_unsigned(rows, latency_us)
-        flags.append(_FAILED if failed else 0)
-    return b"".join([_unsigned(len(regions)), *map(_sized, regions), _unsigned(len(events)), rows, _sized(bytes(flags)) if _FAILED in flags else b""])
+        put_unsigned(rows, latency_us)
+        flags.append(FAILED if failed else 0)
+    return b"".join([unsigned(len(regions)), *map(sized, regions), unsigned(len(events)), rows, sized(bytes(flags)) if FAILED in flags else b""])
 
 
 def take_reply(received: bytearray) -> Greeting | Answer | None:
@@ -80,90 +87,40 @@ def take_reply(received: bytearray) -> Greeting | Answer | None:
         raise ConnectionError("it does not answer in Magpie's binary protocol")
     if len(received) < 4 + length:
         return None
-    reader = _Reader(bytes(received[4:4 + length]))
+    reader = Reader(bytes(received[4:4 + length]))
     del received[:4 + length]
-    return reader.reply()
-
-
-def _put_unsigned(out: bytearray, value: int) -> None:
-    while value > 0x7F:
-        out.append(value & 0x7F | 0x80)
-        value >>= 7
-    out.append(value)
-
-
-def _unsigned(value: int) -> bytes:
-    out = bytearray()
-    _put_unsigned(out, value)
-    return bytes(out)
-
-
-def _signed(value: int) -> bytes:
-    return _unsigned((value << 1) ^ (value >> 63))
-
-
-def _sized(data: bytes) -> bytes:
-    return _unsigned(len(data)) + data
+    return _read_reply(reader)
 
 
 def _frame(payload: bytes) -> bytes:
     return len(payload).to_bytes(4, "big") + payload
 
 
-_NAME_LENGTHS = [_unsigned(length) for length in range(MAX_NAME_BYTES + 1)]
+_NAME_LENGTHS = [unsigned(length) for length in range(MAX_NAME_BYTES + 1)]
 
 
-class _Reader:
-    def __init__(self, payload: bytes) -> None:
-        self._payload = payload
-        self._at = 0
+def _read_reply(reader: Reader) -> Greeting | Answer:
+    kind = reader.unsigned()
+    if kind == 0:
+        window_ms, _, time_ms, cluster = reader.unsigned(), reader.unsigned(), reader.signed(), reader.text()
+        nodes, generation = [reader.text() for _ in range(reader.unsigned())], reader.unsigned()
+        return Greeting(window_ms, time_ms, cluster, nodes, generation, reader.optional_unsigned() >= CODED_FORM)
+    sequence, _ = reader.signed(), reader.unsigned()
+    if kind == 1:
+        receipt, better_node, time_ms, interval_ms = _read_receipt(reader), reader.optional_text(), reader.optional_unsigned(), reader.optional_unsigned()
+        pieces = tuple(Piece.read(reader) for _ in range(reader.optional_unsigned()))
+        return Answer(sequence, 200, "", "", better_node, [], *receipt, time_ms, interval_ms=interval_ms, pieces=pieces)
+    if kind == 2:
+        refusal = sequence, reader.unsigned(), reader.text(), reader.text(), reader.optional_text()
+        if not reader.has_more():
+            return Answer(*refusal, [], 0, 0)
+        withdrawn, receipt = [reader.unsigned() for _ in range(reader.unsigned())], _read_receipt(reader)
+        return Answer(*refusal, withdrawn, *receipt, barred_regions=frozenset(reader.sized() for _ in range(reader.optional_unsigned())))
+    raise ConnectionError("it sent an unknown kind of reply")
 
-    def reply(self) -> Greeting | Answer:
-        kind = self._unsigned()
-        if kind == 0:
-            window_ms, _ = self._unsigned(), self._unsigned()
-            return Greeting(window_ms, self._signed(), self._text(), [self._text() for _ in range(self._unsigned())], self._unsigned())
-        sequence, _ = self._signed(), self._unsigned()
-        if kind == 1:
-            receipt, better_node = self._receipt(), self._optional_text()
-            time_ms = self._unsigned() if self._at < len(self._payload) else 0
-            return Answer(sequence, 200, "", "", better_node, [], *receipt, time_ms)
-        if kind == 2:
-            refusal = sequence, self._unsigned(), self._text(), self._text(), self._optional_text()
-            if self._at == len(self._payload):
-                return Answer(*refusal, [], 0, 0)
-            withdrawn, receipt = [self._unsigned() for _ in range(self._unsigned())], self._receipt()
-            barred = self._unsigned() if self._at < len(self._payload) else 0
-            return Answer(*refusal, withdrawn, *receipt, barred_regions=frozenset(self._take(self._unsigned()) for _ in range(barred)))
-        raise ConnectionError("it sent an unknown kind of reply")
 
-    def _receipt(self) -> tuple[int, int]:
-        saved, redated = self._unsigned(), self._unsigned()
-        for _ in range(2 * redated):
-            self._unsigned()
-        return saved, redated
-
-    def _take(self, count: int) -> bytes:
-        self._at += count
-        if self._at > len(self._payload):
-            raise ConnectionError("it sent a reply that ends too soon")
-        return self._payload[self._at - count:self._at]
-
-    def _unsigned(self) -> int:
-        value = 0
-        for shift in range(0, 64, 7):
-            byte = self._take(1)[0]
-            value |= (byte & 0x7F) << shift
-            if byte < 0x80:
-                return value
-        raise ConnectionError("it sent a number of over 64 bits")
-
-    def _signed(self) -> int:
-        value = self._unsigned()
-        return (value >> 1) ^ -(value & 1)
-
-    def _text(self) -> str:
-        return self._take(self._unsigned()).decode()
-
-    def _optional_text(self) -> str:
-        return self._text() if self._at < len(self._payload) else ""
+def _read_receipt(reader: Reader) -> tuple[int, int]:
+    saved, redated = reader.unsigned(), reader.unsigned()
+    for _ in range(2 * redated):
+        reader.unsigned()
+    return saved, redated

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
@@ -37,6 +38,8 @@ final class StubNode implements AutoCloseable {
 
   final List<Batch> received = new CopyOnWriteArrayList<>();
   final AtomicInteger turnedAway = new AtomicInteger();
+  // By id, those that batches may use.
+  final Map<Long, NameList> lists = new ConcurrentHashMap<>();
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -121,7 +124,8 @@ final class StubNode implements AutoCloseable {
       while (true) {
         byte[] frame = new byte[in.readInt()];
         in.readFully(frame);
-        Batch batch = Batch.parse(frame);
+        Batch sent = Batch.parse(frame);
+        Batch batch = sent.withList(lists.getOrDefault(sent.listId(), NameList.NONE));
         received.add(batch);
         Reply reply = as.script.answer(batch);
         if (reply != null) {

@@ -1,0 +1,159 @@
+// Encodes events in form 6, as docs/design/binary-protocol.md specifies it.
+import { widthOf, zigzag } from "./bytes.js";
+import { NameList } from "./list.js";
+import { CODED_FORM, encodeRows, FAILED, startBatch } from "./wire.js";
+
+/** @import { FrameWriter } from "./bytes.js" */
+/** @import { Event, Head } from "./wire.js" */
+
+const SIGNED_STEPS = 1;
+const FLAG_BITS = 3;
+const CLASS_BITS = 4;
+const MAX_PREFIX_BYTES = 16;
+/** In place of a merchant's number, for the next name that is spelt out. Numbers lie below it. */
+const SINGLE = 2 ** 15 - 1;
+/** Repeated names lengthen the numbers of all listed ones, so they must spare one event in so many its name. */
+const EVENTS_FOR_EACH_SPARED = 64;
+/** A number holds any step between times that are nearer to zero, also in zigzag. */
+const NEAR_MS = 2 ** 50;
+
+/**
+ * @param {Head} head
+ * @param {Event[]} events
+ * @param {number} offsetMs turns the monotonic clock into the cluster's time
+ * @param {NameList} held
+ */
+export function encodeCoded(head, events, offsetMs, held) {
+  const times = events.map((event) => event.timeMs ?? event.recordedMs + offsetMs);
+  if (times.some((timeMs) => Math.abs(timeMs) >= NEAR_MS)) return encodeRows(head, events, offsetMs);
+  // Without events it uses no list, so that it cannot be refused for one.
+  const used = events.length > 0 ? held : new NameList();
+  const out = startBatch(CODED_FORM, head, 256 + 6 * events.length);
+  if (held.id === used.id) out.unsigned(1 + 2 * held.pieces);
+  else out.unsigned(2 + 2 * held.pieces).raw(held.id, "hex");
+
+  // The most frequent is the first, and the home.
+  const regions = indexesOf(byFrequency(tally(events.map((event) => event.region))));
+  out.unsigned(regions.size);
+  for (const region of regions.keys()) {
+    const rank = used.regions.get(region);
+    if (rank === undefined) out.unsigned(0).text(region);
+    else out.unsigned(rank + 1);
+  }
+  out.unsigned(events.length);
+  if (events.length > 0) {
+    writeTimes(out, times);
+    const leastUs = events.reduce((least, event) => Math.min(least, event.latencyUs), Infinity);
+    writeRice(out.unsigned(leastUs), events.map((event) => event.latencyUs - leastUs));
+    writeSparse(out.unsigned(0), events.map((event) => regions.get(event.region) ?? 0), widthOf(regions.size - 1));
+    writeSparse(out, events.map((event) => (event.failed ? FAILED : 0)), FLAG_BITS);
+    writeMerchants(out, events.map((event) => event.merchant), used.merchants);
+  }
+  return out.raw(used.id, "hex").frame();
+}
+
+/** @param {string[]} names */
+function tally(names) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const name of names) counts.set(name, (counts.get(name) ?? 0) + 1);
+  return counts;
+}
+
+/** @param {Map<string, number>} counts */
+function byFrequency(counts, least = 1) {
+  return [...counts].filter(([, count]) => count >= least).sort((one, other) => other[1] - one[1]).map(([name]) => name);
+}
+
+/** @param {string[]} names */
+function indexesOf(names) {
+  return new Map(names.map((name, index) => [name, index]));
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {number[]} times
+ */
+function writeTimes(out, times) {
+  const steps = times.slice(1).map((timeMs, before) => timeMs - (times[before] ?? 0));
+  const signed = steps.some((step) => step < 0);
+  writeRice(out.unsigned(signed ? SIGNED_STEPS : 0).signed(times[0] ?? 0), signed ? steps.map(zigzag) : steps);
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {number[]} values
+ */
+function writeRice(out, values) {
+  if (values.length === 0) return;
+  const k = widthOf(Math.max(1, values.reduce((sum, value) => sum + value) / values.length)) - 1;
+  const unit = 2 ** k;
+  const highs = values.map((value) => Math.floor(value / unit));
+  out.unsigned(k).unsigned(Math.ceil(highs.reduce((sum, high) => sum + high + 1, 0) / 8)).column(values, k);
+  for (let high of highs) {
+    for (; high >= 16; high -= 16) out.bits(0, 16);
+    out.bits(1 << high, high + 1);
+  }
+  out.endColumn();
+}
+
+/**
+ * Of the values that are not zero.
+ * @param {FrameWriter} out
+ * @param {number[]} values
+ * @param {number} width
+ */
+function writeSparse(out, values, width) {
+  const gaps = [];
+  let gap = 0;
+  for (const value of values) {
+    if (value !== 0) gaps.push(gap);
+    gap = value === 0 ? gap + 1 : 0;
+  }
+  writeRice(out.unsigned(gaps.length), gaps);
+  out.column(values.filter((value) => value !== 0), width);
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {string[]} merchants
+ * @param {Map<string, number>} ranks
+ */
+function writeMerchants(out, merchants, ranks) {
+  const listed = merchants.map((merchant) => ranks.get(merchant) ?? SINGLE);
+  const unlisted = merchants.filter((_, event) => listed[event] === SINGLE);
+  const counts = tally(unlisted);
+  const repeated = indexesOf(EVENTS_FOR_EACH_SPARED * (unlisted.length - counts.size) >= merchants.length ? byFrequency(counts, 2) : []);
+  const numbers = merchants.map((merchant, event) => {
+    const number = (listed[event] ?? SINGLE) + repeated.size;
+    return number < SINGLE ? number : (repeated.get(merchant) ?? SINGLE);
+  });
+  // A class is the place of the top bit, which the extra bits leave out.
+  out.unsigned(repeated.size).column(numbers.map((number) => widthOf(number + 1) - 1), CLASS_BITS);
+  for (const number of numbers) {
+    if (number !== SINGLE) out.bits(number + 1, widthOf(number + 1) - 1);
+  }
+  writeNames(out.endColumn(), [...repeated.keys(), ...merchants.filter((_, event) => numbers[event] === SINGLE)]);
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {string[]} texts
+ */
+function writeNames(out, texts) {
+  if (texts.length === 0) return;
+  // With one character for each byte of UTF-8.
+  const names = texts.map((text) => (Buffer.byteLength(text) === text.length ? text : Buffer.from(text).toString("latin1")));
+  let prefix = names[0]?.slice(0, MAX_PREFIX_BYTES) ?? "";
+  for (const name of names) {
+    while (!name.startsWith(prefix)) prefix = prefix.slice(0, -1);
+  }
+  const lengths = names.map((name) => name.length);
+  const least = Math.min(...lengths);
+  const width = widthOf(Math.max(...lengths) - least);
+  out.unsigned(prefix.length).raw(prefix, "latin1").unsigned(least - prefix.length).unsigned(width);
+  out.column(lengths.map((length) => length - least), width);
+  const rests = names.map((name) => name.slice(prefix.length)).join("");
+  if (/^[0-9a-f]*$/.test(rests)) out.unsigned(1).raw(rests.length % 2 ? rests + "0" : rests, "hex");
+  else out.unsigned(0).raw(rests, "latin1");
+}

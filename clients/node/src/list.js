@@ -1,0 +1,67 @@
+// The list of frequent names that a node sends in pieces.
+import { ID_BYTES, Reader } from "./bytes.js";
+
+/** @typedef {{listId: string, index: number, content: Buffer}} Piece the id is in hexadecimal digits */
+
+const NO_LIST = "00".repeat(ID_BYTES);
+const MERCHANTS_IN_PIECE = 1024;
+const MOST_PIECES = 32;
+
+/**
+ * @param {Reader} reader
+ * @returns {Piece}
+ */
+export function readPiece(reader) {
+  const [listId, index] = [reader.take(ID_BYTES).toString("hex"), reader.atMost(MOST_PIECES - 1), reader.unsigned()];
+  return { listId, index, content: reader.sized() };
+}
+
+/** The pieces so far of one list, as the rank of each name. */
+export class NameList {
+  pieces = 0;
+  /** @type {Map<string, number>} */
+  regions = new Map();
+  /** @type {Map<string, number>} */
+  merchants = new Map();
+  #regionCount = 0;
+  #merchantCount = 0;
+
+  constructor(id = NO_LIST) {
+    this.id = id;
+  }
+
+  /**
+   * The first piece of another list replaces this one. Any other that does not continue it is ignored.
+   * @param {Piece} piece
+   */
+  after(piece) {
+    const names = piece.index === 0 && piece.listId !== this.id ? new NameList(piece.listId) : this;
+    if (piece.listId === names.id && piece.index === names.pieces) names.#extend(new Reader(piece.content));
+    return names;
+  }
+
+  /** @param {Reader} reader */
+  #extend(reader) {
+    const regions = reader.list(() => reader.text());
+    // Tuples of labels.
+    reader.list(() => reader.list(() => [reader.sized(), reader.sized()]));
+    const merchants = readNames(reader, reader.atMost(MERCHANTS_IN_PIECE));
+    for (const region of regions) this.regions.set(region, this.#regionCount++);
+    for (const merchant of merchants) this.merchants.set(merchant, this.#merchantCount++);
+    this.pieces++;
+  }
+}
+
+/**
+ * @param {Reader} reader
+ * @param {number} count
+ */
+function readNames(reader, count) {
+  if (count === 0) return [];
+  const [prefix, least, width] = [reader.sized(), reader.unsigned(), reader.atMost(8)];
+  const lengths = reader.column(count, width).map((more) => least + more);
+  const total = lengths.reduce((sum, length) => sum + length);
+  const rests = new Reader(reader.unsigned() ? Buffer.from(reader.take(Math.ceil(total / 2)).toString("hex")) : reader.take(total));
+  // The prefix may end within a character.
+  return lengths.map((length) => Buffer.concat([prefix, rests.take(length)]).toString());
+}
