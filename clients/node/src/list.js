@@ -6,6 +6,8 @@ import { ID_BYTES, Reader } from "./bytes.js";
 const NO_LIST = "00".repeat(ID_BYTES);
 const MERCHANTS_IN_PIECE = 1024;
 const MOST_PIECES = 32;
+/** A node may go on offering a retired list for a moment. If that lasts, the list is live after all. */
+const OFFERS_TO_IGNORE = 32;
 
 /**
  * @param {Reader} reader
@@ -30,18 +32,8 @@ export class NameList {
     this.id = id;
   }
 
-  /**
-   * The first piece of another list replaces this one. Any other that does not continue it is ignored.
-   * @param {Piece} piece
-   */
-  after(piece) {
-    const names = piece.index === 0 && piece.listId !== this.id ? new NameList(piece.listId) : this;
-    if (piece.listId === names.id && piece.index === names.pieces) names.#extend(new Reader(piece.content));
-    return names;
-  }
-
   /** @param {Reader} reader */
-  #extend(reader) {
+  extend(reader) {
     const regions = reader.list(() => reader.text());
     // Tuples of labels.
     reader.list(() => reader.list(() => [reader.sized(), reader.sized()]));
@@ -49,6 +41,36 @@ export class NameList {
     for (const region of regions) this.regions.set(region, this.#regionCount++);
     for (const merchant of merchants) this.merchants.set(merchant, this.#merchantCount++);
     this.pieces++;
+  }
+}
+
+/** The list that new batches use. It is their group's, so it outlasts connections. */
+export class HeldList {
+  names = new NameList();
+  #retiredId = NO_LIST;
+  #offersToIgnore = 0;
+
+  /**
+   * The first piece of another list replaces this one. Any other that does not continue it is ignored.
+   * @param {Piece[]} pieces
+   */
+  take(pieces) {
+    if (pieces[0]?.listId === this.#retiredId && this.#offersToIgnore > 0) {
+      this.#offersToIgnore--;
+      return;
+    }
+    for (const piece of pieces) {
+      const names = piece.index === 0 && piece.listId !== this.names.id ? new NameList(piece.listId) : this.names;
+      if (piece.listId !== names.id || piece.index !== names.pieces) continue;
+      names.extend(new Reader(piece.content));
+      this.names = names;
+    }
+  }
+
+  /** @param {string} listId */
+  retire(listId) {
+    [this.#retiredId, this.#offersToIgnore] = [listId, OFFERS_TO_IGNORE];
+    if (listId === this.names.id) this.names = new NameList();
   }
 }
 

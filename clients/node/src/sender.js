@@ -3,7 +3,7 @@ import { randomBytes, randomInt } from "node:crypto";
 import { nowMs } from "./clock.js";
 import { encodeCoded } from "./coded.js";
 import { connect } from "./link.js";
-import { NameList } from "./list.js";
+import { HeldList } from "./list.js";
 import { Nodes } from "./nodes.js";
 import { Gaps, Watermark } from "./watermark.js";
 import { encodeRows, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST } from "./wire.js";
@@ -51,7 +51,7 @@ export class Sender {
   /** @type {ClusterClock | undefined} */
   #lastClock;
   #sendsCoded = false;
-  #list = new NameList();
+  #list = new HeldList();
   #askedIntervalMs = 0;
 
   // Each client has its own phases, so that a fleet does not send all at once.
@@ -267,8 +267,8 @@ export class Sender {
     const stampMs = nowMs() + link.clock.offsetMs;
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
     // Every try has these bytes, whatever a later greeting offers.
-    const frame = this.#sendsCoded ? encodeCoded(head, batch.events, batch.offsetMs, this.#list) : encodeRows(head, batch.events, batch.offsetMs);
-    const sent = { ...batch, frame, listId: this.#list.id, attempts: 0, sentAtMs: 0, inFlight: false };
+    const frame = this.#sendsCoded ? encodeCoded(head, batch.events, batch.offsetMs, this.#list.names) : encodeRows(head, batch.events, batch.offsetMs);
+    const sent = { ...batch, frame, listId: this.#list.names.id, attempts: 0, sentAtMs: 0, inFlight: false };
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
     outbox.sent.set(this.#sequence++, sent);
@@ -356,16 +356,8 @@ export class Sender {
     // Its watermark was refused with it, or counts only once a later batch says what is settled.
     if ((answer.status !== 200 && batch.events.length > 0) || batch.partOf !== undefined) [this.#sentWatermarkMs, this.#watermarkDue] = [NO_WATERMARK, true];
     if (answer.field === "stamp") this.#nodes.reconnect();
-    this.#followAdvice(answer, batch);
-  }
-
-  /**
-   * @param {Answer} answer
-   * @param {SentBatch} batch
-   */
-  #followAdvice(answer, batch) {
-    if (answer.field === WITHDRAWN_LIST && batch.listId === this.#list.id) this.#list = new NameList();
+    if (answer.field === WITHDRAWN_LIST) this.#list.retire(batch.listId);
     this.#askedIntervalMs = answer.intervalMs ?? this.#askedIntervalMs;
-    for (const piece of answer.pieces ?? []) this.#list = this.#list.after(piece);
+    this.#list.take(answer.pieces ?? []);
   }
 }

@@ -95,7 +95,7 @@ def _singles(merchants: Sequence[bytes], numbers: list[int]) -> list[bytes]:
 def _spelt(names: list[bytes]) -> bytes:
     if not names:
         return b""
-    prefix = os.path.commonprefix(names)[:_MAX_PREFIX_BYTES]
+    prefix = names[0][:min(len(os.path.commonprefix(names)), _MAX_PREFIX_BYTES)]
     lengths = list(map(len, names))
     least = min(lengths)
     width = (max(lengths) - least).bit_length()

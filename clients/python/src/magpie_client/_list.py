@@ -9,6 +9,8 @@ NO_LIST = bytes(ID_BYTES)
 
 _MERCHANTS_IN_PIECE = 1024
 _MOST_PIECES = 32
+# A node may go on offering a retired list for a moment. If that lasts, the list is live after all.
+_OFFERS_TO_IGNORE = 32
 
 
 @dataclass(frozen=True)
@@ -33,14 +35,7 @@ class NameList:
         self.merchants: dict[bytes, int] = {}
         self._region_count = self._merchant_count = 0
 
-    def after(self, piece: Piece) -> "NameList":
-        """The first piece of another list replaces this one. Any other that does not continue it is ignored."""
-        names = NameList(piece.list_id) if piece.index == 0 and piece.list_id != self.id else self
-        if (piece.list_id, piece.index) == (names.id, names.pieces):
-            names._extend(Reader(piece.content))
-        return names
-
-    def _extend(self, reader: Reader) -> None:
+    def extend(self, reader: Reader) -> None:
         regions = [reader.sized() for _ in range(reader.unsigned())]
         for _ in range(reader.unsigned()):  # tuples of labels
             for _ in range(2 * reader.unsigned()):
@@ -51,6 +46,31 @@ class NameList:
         self._region_count += len(regions)
         self._merchant_count += len(merchants)
         self.pieces += 1
+
+
+class HeldList:
+    """The list that new batches use. It is their group's, so it outlasts connections."""
+
+    def __init__(self) -> None:
+        self.names = NameList()
+        self._retired_id = NO_LIST
+        self._offers_to_ignore = 0
+
+    def take(self, pieces: tuple[Piece, ...]) -> None:
+        """The first piece of another list replaces this one. Any other that does not continue it is ignored."""
+        if pieces and pieces[0].list_id == self._retired_id and self._offers_to_ignore > 0:
+            self._offers_to_ignore -= 1
+            return
+        for piece in pieces:
+            names = NameList(piece.list_id) if piece.index == 0 and piece.list_id != self.names.id else self.names
+            if (piece.list_id, piece.index) == (names.id, names.pieces):
+                names.extend(Reader(piece.content))
+                self.names = names
+
+    def retire(self, list_id: bytes) -> None:
+        self._retired_id, self._offers_to_ignore = list_id, _OFFERS_TO_IGNORE
+        if list_id == self.names.id:
+            self.names = NameList()
 
 
 def _read_names(reader: Reader, name_count: int) -> list[bytes]:

@@ -10,7 +10,7 @@ from . import _uwsgi, _wire
 from ._clock import ClusterClock, now_ms
 from ._coded import encode_coded
 from ._link import Link, Waiter
-from ._list import NameList
+from ._list import HeldList
 from ._log import SENDING_THREAD, Log
 from ._nodes import ClusterPin, Nodes
 from ._outbox import Batch, Outbox
@@ -55,7 +55,7 @@ class Sender:
         self._sequence = 0
         self._end_at_ms = math.inf
         self._sends_coded = False
-        self._list = NameList()
+        self._list = HeldList()
         self._asked_interval_ms = 0
 
         # Each client has its own phases, so that a fleet does not send all at once.
@@ -271,8 +271,8 @@ class Sender:
         """Only once for each number. Every try has these bytes, whatever a later greeting offers."""
         if not self._sends_coded:
             return _wire.ROWS_FORM, _wire.encode_rows(batch.events, batch.offset_ms)
-        batch.list_id = self._list.id
-        return _wire.CODED_FORM, encode_coded(batch.events, batch.offset_ms, self._list)
+        batch.list_id = self._list.names.id
+        return _wire.CODED_FORM, encode_coded(batch.events, batch.offset_ms, self._list.names)
 
     def _may_send(self) -> bool:
         """A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none."""
@@ -353,12 +353,8 @@ class Sender:
             self._sent_watermark_ms, self._watermark_due = _wire.NO_WATERMARK, True
         if answer.field == "stamp":
             self._nodes.reconnect()
-        self._follow_advice(answer, batch)
-
-    def _follow_advice(self, answer: _wire.Answer, batch: Batch) -> None:
-        if answer.field == _wire.WITHDRAWN_LIST and batch.list_id == self._list.id:
-            self._list = NameList()
-        if answer.status == 200:
+        elif answer.field == _wire.WITHDRAWN_LIST:
+            self._list.retire(batch.list_id)
+        elif answer.status == 200:
             self._asked_interval_ms = answer.interval_ms
-        for piece in answer.pieces:
-            self._list = self._list.after(piece)
+            self._list.take(answer.pieces)

@@ -216,7 +216,10 @@ class ClientListsIT {
       assertThat(last.heldList()).isEqualTo(ListProgress.NONE);
       assertThat(batches.stream().filter(b -> b.listId() == list.id()).map(Batch::id))
           .doesNotContain(last.id());
-      assertThat(batches.stream().map(Batch::id).distinct()).hasSizeLessThan(5);
+      assertThat(batches.stream().filter(b -> b.listId() == NameList.NO_ID).map(Batch::events))
+          .contains(batches.get(0).events());
+      // A node may not have heard of the retirement yet.
+      assertThat(give(client, piecesOf(list)).heldList()).isEqualTo(ListProgress.NONE);
     }
   }
 

@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The part of the conformance suite that holds each client to the rules of the binary protocol,
- * answer by answer. {@link ClientListsIT}, {@link ClientWatermarksIT} and {@link ClientFaultsIT} are the other parts.
+ * answer by answer. {@link ClientListsIT}, {@link ClientWatermarksIT} and {@link ClientFaultsIT}
+ * are the other parts.
  */
 class ClientRulesIT {
   private static final long HOUR_MS = 3_600_000;
