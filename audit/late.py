@@ -114,8 +114,10 @@ def short_for(record: Record, answer: Json, point: Json, window: int, merchant: 
     marked = bool(results_of(record)[window].get("cut_short"))
     own = late_in(record, {"from": window, "to": window}, least, merchant, shown_only=True)
     by_own_alone = answer["late_events_exact"] and point["from"] == point["to"]
-    must = 99 * own > point["upper"] and (by_own_alone or over_one_percent(record, window, least, shown_only=True))
-    may = 100 * late_in(record, point, most, merchant) > point["lower"]
+    must = 99 * own > point["lower"] if by_own_alone else 99 * own > point["upper"] and over_one_percent(record, window, least, shown_only=True)
+    # Any event that was redated into the point may be the merchant's, and then was not on time.
+    redated = sum(results_of(record)[w]["redated_events"] for w in included(answer, point))
+    may = 100 * late_in(record, point, most, merchant) > max(0, point["lower"] - redated)
     return marked or must, marked or may or (not by_own_alone and over_one_percent(record, window, most))
 
 

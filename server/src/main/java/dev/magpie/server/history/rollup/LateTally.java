@@ -108,24 +108,40 @@ final class LateTally {
     }
 
     /**
-     * The part is listed if over 1% of the merchant's own events certainly came late, and passes if
-     * that is ruled out for each of its windows. Otherwise its windows are judged by all events.
+     * The part passes if over 1% late is ruled out for the merchant in each of its windows.
+     * Otherwise its windows are judged by all events, and at least as by {@link #mayBeShort}.
      *
      * @param lower at least so many of the merchant's events count in the part, redated or not
-     * @param upper and at most so many
      */
-    Share shareOf(String merchant, long lower, long upper) {
-      Count own = wantedMerchants.getOrDefault(merchant, Count.NONE);
-      long redated = wantedRedated.getOrDefault(merchant, 0L);
-      boolean isShort = LateEvents.cutShort(own.all, upper - redated);
-      boolean mayBeShort = LateEvents.cutShort(own.all, lower - redated - unnamedRedated);
-      boolean passes = named.all == events.all && (own.all == 0 || (from == to && !mayBeShort));
+    Share shareOf(String merchant, long lower) {
+      long own = wantedMerchants.getOrDefault(merchant, Count.NONE).all;
+      boolean mayBeShort = mayBeShort(List.of(this), merchant, lower);
+      boolean passes = named.all == events.all && (own == 0 || (from == to && !mayBeShort));
       List<Run> byAll = passes ? List.of() : overOnePercent;
       return new Share(
-          own.all,
+          own,
           uncountedOf(merchant),
-          join(marks(), isShort && byAll.isEmpty() ? List.of(new Run(from, to)) : byAll));
+          join(marks(), mayBeShort && byAll.isEmpty() ? List.of(run()) : byAll));
     }
+
+    Run run() {
+      return new Run(from, to);
+    }
+  }
+
+  /**
+   * Whether the merchant's named late events are not shown to be within 1% of its own.
+   *
+   * @param lower at least so many of its events count in these parts, redated or not
+   */
+  static boolean mayBeShort(List<Part> parts, String merchant, long lower) {
+    long late = 0;
+    long onTime = lower;
+    for (Part part : parts) {
+      late += part.wantedMerchants.getOrDefault(merchant, Count.NONE).all;
+      onTime -= part.wantedRedated.getOrDefault(merchant, 0L) + part.unnamedRedated;
+    }
+    return LateEvents.cutShort(late, Math.max(0, onTime));
   }
 
   private final WindowRuns span;

@@ -106,7 +106,7 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
     List<RangeSummary.Run> cutShort = new ArrayList<>();
 
     for (Counted part : parts) {
-      LateTally.Share share = part.late.shareOf(merchant, part.point.lower(), part.point.upper());
+      LateTally.Share share = part.late.shareOf(merchant, part.point.lower());
       RangeSummary.extendRuns(cutShort, share.cutShort());
 
       byNumber.merge(

@@ -150,6 +150,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     MerchantReport toReport(WindowRuns span) {
 
       List<Rollup.Missing> missing = span.missing(gaps);
+      List<RangeSummary.Run> cutShort = cutShort();
       List<MerchantReport.Point> points = new ArrayList<>();
       for (int i = 0; i < columns.size(); i++) {
         Column column = columns.get(i);
@@ -158,7 +159,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
             new MerchantReport.Point(
                 layout.startOf(column.from),
                 layout.startOf(end),
-                statusOf(grid.pointAt(column.from), missing),
+                statusOf(grid.pointAt(column.from), missing, cutShort),
                 IntStream.range(0, names.size()).mapToObj(row -> countIn(column, row)).toList()));
       }
       missing.stream()
@@ -170,21 +171,40 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
           .forEach(points::add);
       points.sort(Comparator.comparingLong(MerchantReport.Point::startMs));
       return new MerchantReport(
-          missing, WindowRuns.windowsOf(late.cutShort()), late.events(), late.isExact(), points);
+          missing, WindowRuns.windowsOf(cutShort), late.events(), late.isExact(), points);
+    }
+
+    /** By all events, and then each step that is left by the events of each of its rows. */
+    private List<RangeSummary.Run> cutShort() {
+      List<RangeSummary.Run> runs = new ArrayList<>(late.cutShort());
+      for (Column column : columns) {
+        if (column.parts.stream().allMatch(part -> part.cutShort().isEmpty())
+            && IntStream.range(0, names.size())
+                .anyMatch(
+                    row -> LateTally.mayBeShort(column.parts, nameOf(row), column.lowers[row]))) {
+          column.parts.forEach(part -> runs.add(part.run()));
+        }
+      }
+      return RangeSummary.union(runs);
+    }
+
+    private String nameOf(int row) {
+      return new String(names.get(row), UTF_8);
     }
 
     private MerchantReport.Count countIn(Column column, int row) {
-      String name = new String(names.get(row), UTF_8);
+      String name = nameOf(row);
       long uncounted = column.parts.stream().mapToLong(part -> part.uncountedOf(name)).sum();
       return new MerchantReport.Count(name, column.lowers[row], column.uppers[row] + uncounted);
     }
 
     /** The worst reason for which an upper bound may be below the real traffic. */
-    private String statusOf(long point, List<Rollup.Missing> missing) {
+    private String statusOf(
+        long point, List<Rollup.Missing> missing, List<RangeSummary.Run> cutShort) {
       if (missing.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
         return WindowResult.PARTIAL;
       }
-      if (late.cutShort().stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
+      if (cutShort.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
         return "cut_short";
       }
       return sampledPoints.contains(point) ? "sampled" : WindowResult.COMPLETE;

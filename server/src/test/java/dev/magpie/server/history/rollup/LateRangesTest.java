@@ -175,6 +175,35 @@ class LateRangesTest {
         .containsExactly(new Windows(first + 1, first + 1));
   }
 
+  /** A third of its events came late. Those of a day before have no names, and may be its own. */
+  @Test
+  void aMerchantWhoseCountOnTimeIsUndecidedIsNotShownToBeWhole() {
+    publish(1);
+    publishLate(first - 2 * DAY, "small", 6000);
+    publishLate(first + 1, "small", 1);
+
+    long window = first + 1;
+    assertThat(rollup(window, window).cutShort()).isEmpty();
+    assertThat(history("small", window, window, "1").cutShort())
+        .containsExactly(new Windows(window, window));
+    assertThat(history("big", window, window, "1").cutShort()).isEmpty();
+  }
+
+  @Test
+  void aReportIsJudgedByTheEventsOfEachMerchantThatItLists() {
+    publish(4);
+    publishLate(first, "small", 1);
+    publishLate(first + 2, "big", 1);
+
+    assertLate(first, first + 3, 2);
+    assertThat(report(first, first + 3, 1).cutShort()).isEmpty();
+    MerchantReport both = report(first, first + 3, 2);
+    assertThat(both.cutShort()).containsExactly(new Windows(first, first + 1));
+    assertThat(both.points())
+        .extracting(MerchantReport.Point::status)
+        .containsExactly("cut_short", "complete");
+  }
+
   @Test
   void eventsFromBeforeTheClustersFirstWindowAreLateForThatTime() {
     publishLate(first - 5, "small", 3);
@@ -209,6 +238,11 @@ class LateRangesTest {
 
   private MerchantHistory history(String merchant, long from, long to, String step) {
     return rig.ask(all -> all.history(merchant, from, to, Step.parse(step)), MerchantHistory.class);
+  }
+
+  private MerchantReport report(long from, long to, int merchants) {
+    return rig.ask(
+        all -> all.report(from, to, Step.parse("1h"), merchants, false), MerchantReport.class);
   }
 
   private void publish(int windows) {
