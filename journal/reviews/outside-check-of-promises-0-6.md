@@ -64,7 +64,7 @@ In D `late_events_exact` turned false just for the ranges up to the one partial 
 - The guarantees say that a result comes "within 6 s of its window's end with the default grace". With spans and all defaults, no result can: they took 6.1 s without a fault. The sentence should name `otlp.grace`.
 - After an outage of most nodes, results stayed about 32 s late for several windows in A and C, though other programs left the cores alone. That is why recovery took up to 72 s, and 12 s after a crash of all in B.
   A and C have a sender whose events are always up to 30 s old, and the closing rule waits for late events for up to five times an outage. That fits, but no run left out only that sender.
-- In C, 1,411 requests had a merchant on two nested spans of one export, and counted once, with the inner span's latency. 0.5.0 alone took the outer span, and 0.6 takes both. Probably an owner on 0.5.0 pairs what a new node sends it. This was not traced.
+- In C, 1,411 requests had a merchant on two nested spans of one export, and counted once, with the inner span's latency. 0.5.0 alone took the outer span, and 0.6 takes both. Probably an owner on 0.5.0 pairs what a new node sends it. It was [traced and fixed](../bugs/0.6/spans/upgrade-keeps-inner-span.md) later.
 - In D every window with events was marked, also the three before the first fault, which lacked nothing. The cluster had just started, and these exporters repeat exports on purpose, and either may count as a fault. So the run does not show that a healthy cluster leaves exporters' windows unmarked.
 - When a node on 0.5.0 started with a wiped disk, a new node logged once that it refuses it, "because this one runs Magpie 0.6.0, which speaks only formats 10 to 11". The node served requests two seconds later.
 

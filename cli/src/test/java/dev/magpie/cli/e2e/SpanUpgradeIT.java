@@ -10,6 +10,7 @@ import dev.magpie.cli.Magpie;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +40,8 @@ class SpanUpgradeIT {
 
   /** Long enough to kill all nodes while the last release still holds some spans. */
   private static final long GRACE_MS = 5000;
+
+  private static final long OUTER_US = 9000;
 
   private static final String RESOURCE =
       """
@@ -136,10 +140,19 @@ class SpanUpgradeIT {
       retryAll(rig);
 
       Map<String, Integer> counts = new HashMap<>();
-      rig.replaySince(first).forEach(row -> counts.merge(row.event().merchant(), 1, Integer::sum));
+      Map<String, Long> longestUs = new HashMap<>();
+      for (Event event : rig.replaySince(first).stream().map(row -> row.event()).toList()) {
+        counts.merge(event.merchant(), 1, Integer::sum);
+        longestUs.merge(event.merchant(), event.latencyUs(), Math::max);
+      }
       assertThat(expected.entrySet())
           .filteredOn(right -> !right.getValue().contains(counts.getOrDefault(right.getKey(), 0)))
           .map(right -> right + ", but " + counts.get(right.getKey()))
+          .isEmpty();
+      assertThat(requests)
+          .filteredOn(request -> request.place != MerchantOn.INNER)
+          .filteredOn(request -> !Objects.equals(longestUs.get(request.merchant()), OUTER_US))
+          .as("requests that lack the latency of their outer span")
           .isEmpty();
     }
   }

@@ -1,0 +1,25 @@
+# In a half-upgraded cluster, a nested request had its inner span's latency
+
+Status: fixed in 0.6. A node hands on an export's outer spans before its inner ones.
+
+[An outside check](../../../reviews/outside-check-of-promises-0-6.md#remarks) found 1,411 requests that named a merchant on two nested spans of one export, and counted once with the inner span's latency. 0.5.0 alone takes the outer span, and 0.6 both.
+
+## Cause
+
+It was a new fault. 0.5.0 drops the inner span when it reads the export. A node of 0.6 hands on both, in the export's order, and an SDK writes the inner one first since it ends first.
+An owner of 0.5.0 keeps the first span of a request. It lets an outer one take its place only if it has *held* it, which it does for a span whose marks say that its parent is or may be local.
+`PairingMarks` never says "may be", so a span without `flags` was not held. Nor is any span held where a source's shards lie in several groups.
+
+The event was marked as doubtful, so the counts' bounds held. The outer span's latency and status were lost.
+
+## Fix
+
+`SpanReader` hands on the spans that are not inner, and then the inner ones from last to first, which is from the outside in. An owner of 0.6 judges each span alone, so only their order in a replay changes.
+To set the missing mark would not have helped the layouts that hold nothing, and the outer span would have kept the inner one's doubt.
+
+While 0.5.0 owns the group, the inner span can still stand if it reaches the group in an earlier batch: in another export, or with another region than the outer one.
+
+## Test
+
+`SpanUpgradeIT` now also demands the outer span's latency for each request whose outer span names a merchant.
+Four cases of `ExportTest` and `TracesTest` demand the new order, as exactly as they did the old one.
