@@ -19,4 +19,8 @@ The recorder now states how many events those senders have in a window, and the 
 So below about 20,000 events a second, a torture with these senders no longer judges needless marks. The simulation and the audit still do.
 
 A reviewer agreed that the old judge was wrong under the new promise, and found the new one looser than it need be. It excuses the sender that is half a window slow even where the grace lets that sender affirm.
-It also does not demand the mark where the slow senders have over 2% of the events. Neither is mended yet.
+It also does not demand the mark where the slow senders have over 2% of the events.
+
+Both are mended. The record now has each slow sender's lag, and the windows into which its receipts put its events. It excuses a mark only if its lag comes within 500 ms of the grace, or a receipt shows that it missed the window.
+And a window must be marked, also during faults, if over 2% of its events are those of slow senders that missed it. So a run at a low rate judges every window again: there the marks are needed, and no longer merely excused.
+Between about 5,000 and 20,000 events a second these senders have 0.5% to 2% of the events, and either answer passes, as it does for any window that near the limit.

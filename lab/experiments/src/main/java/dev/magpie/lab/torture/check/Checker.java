@@ -64,7 +64,9 @@ public final class Checker {
       events().add(acknowledged);
     } else if (fact instanceof Fact.HeldUp heldUp) {
       marks.add(heldUp);
-    } else if (fact instanceof Fact.SlowClocks slow) {
+    } else if (fact instanceof Fact.SlowClock slow) {
+      marks.add(slow);
+    } else if (fact instanceof Fact.SlowEvents slow) {
       marks.add(slow);
     } else if (fact instanceof Fact.Redated redated) {
       marks.add(redated);

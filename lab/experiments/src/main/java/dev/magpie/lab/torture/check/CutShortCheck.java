@@ -2,9 +2,7 @@ package dev.magpie.lab.torture.check;
 
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -34,7 +32,7 @@ final class CutShortCheck {
   private final Map<Long, Long> untimely = new HashMap<>();
   private final Map<Long, Fact.Shown> results = new HashMap<>();
   private final NavigableSet<Long> heldUpMs = new TreeSet<>();
-  private final List<Fact.SlowClocks> slowClocks = new ArrayList<>();
+  private final Map<Long, SlowSender> slowByLagMs = new HashMap<>();
 
   CutShortCheck(Findings findings) {
     this.findings = findings;
@@ -49,8 +47,12 @@ final class CutShortCheck {
     heldUpMs.add(heldUp.atMs());
   }
 
-  void add(Fact.SlowClocks slow) {
-    slowClocks.add(slow);
+  void add(Fact.SlowClock slow) {
+    slowByLagMs.computeIfAbsent(slow.lagMs(), first -> new SlowSender()).add(slow);
+  }
+
+  void add(Fact.SlowEvents saved) {
+    slowByLagMs.computeIfAbsent(saved.lagMs(), first -> new SlowSender()).add(saved);
   }
 
   void add(Fact.Read read) {
@@ -81,10 +83,13 @@ final class CutShortCheck {
       long lack = lacks.getOrDefault(window.window(), 0L);
       long unaffirmed =
           untimely.getOrDefault(window.window(), 0L)
-              + slowClocks.stream()
-                  .filter(slow -> slow.atMs() <= window.shownMs())
-                  .mapToLong(Fact.SlowClocks::eventsPerWindow)
+              + slowByLagMs.values().stream()
+                  .mapToLong(slow -> slow.mostUnaffirmed(window, timeline.settings().graceMs()))
                   .sum();
+      long behind =
+          slowByLagMs.values().stream()
+              .mapToLong(slow -> slow.leastUnaffirmed(window.window()))
+              .sum();
       boolean isWhole = lack == 0 && unaffirmed <= WHOLE * result.events();
       boolean metAFault =
           timeline.faults().stream()
@@ -99,6 +104,11 @@ final class CutShortCheck {
             Promise.MARKED,
             "window %s has %s events and lacks %s, but cut_short is %s"
                 .formatted(window.window(), result.events(), lack, result.cutShort()));
+      } else if (!result.cutShort() && behind > SHORT * result.events()) {
+        findings.broken(
+            Promise.MARKED,
+            "window %s has %s events, %s of them from senders that were behind, but is not marked"
+                .formatted(window.window(), result.events(), behind));
       }
     }
   }

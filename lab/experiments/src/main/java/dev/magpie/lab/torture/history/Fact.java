@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Fact.Acknowledged.class),
   @JsonSubTypes.Type(Fact.Redated.class),
   @JsonSubTypes.Type(Fact.HeldUp.class),
-  @JsonSubTypes.Type(Fact.SlowClocks.class),
+  @JsonSubTypes.Type(Fact.SlowClock.class),
+  @JsonSubTypes.Type(Fact.SlowEvents.class),
   @JsonSubTypes.Type(Fact.Refused.class),
   @JsonSubTypes.Type(Fact.Unanswered.class),
   @JsonSubTypes.Type(Fact.Posted.class),
@@ -60,10 +61,14 @@ public sealed interface Fact {
   record HeldUp(long atMs) implements Fact {}
 
   /**
-   * From now on, senders date so many events a window in the past on purpose. Their watermarks stay
-   * behind, so they affirm no window in time.
+   * From now on, a sender dates at most so many events a window in the past, on purpose. Its
+   * watermarks stay as far behind.
    */
-  record SlowClocks(long atMs, long eventsPerWindow) implements Fact {}
+  record SlowClock(long atMs, long lagMs, long eventsPerWindow) implements Fact {}
+
+  /** A receipt for the sender with this lag put events of their own window into this one. */
+  record SlowEvents(long atMs, long lagMs, long ownWindow, long window, long events)
+      implements Fact {}
 
   /** The cluster said that none of this batch is saved. */
   record Refused(long atMs, BatchId id) implements Fact {}

@@ -73,10 +73,10 @@ public final class Recorder implements AutoCloseable {
     hostileSenders = new HostileSenders(layout, seedNodes, receipts, notebook);
     Traffic traffic = new Traffic(plan.mix(), plan.seed());
     httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook, traffic, seed);
-    wrongClocks = new WrongClocks(layout, seedNodes, plan.batchInterval(), receipts);
+    wrongClocks = new WrongClocks(layout, seedNodes, plan.batchInterval(), receipts, notebook);
     if (duties.oddSenders()) {
       httpSenders.start();
-      wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
+      wrongClocks.start(traffic.generator(-plan.part().number()));
     } else {
       // Even an idle client sends watermarks.
       wrongClocks.abandonRest();

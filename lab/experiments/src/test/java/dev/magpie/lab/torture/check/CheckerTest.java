@@ -340,7 +340,7 @@ final class CheckerTest {
   @Test
   void sendersWithSlowClocksAndManyEventsExcuseMarks() {
     run.cutShort = true;
-    run.more.add(new Fact.SlowClocks(LAYOUT.startOf(FIRST), 100));
+    run.more.add(new Fact.SlowClock(LAYOUT.startOf(FIRST), 1000, 100));
     assertThat(run.check().ok()).isTrue();
   }
 
@@ -348,8 +348,31 @@ final class CheckerTest {
   @CsvSource({"0, 0", "600000, 100"})
   void sendersWithSlowClocksExcuseNoMarkWithoutEventsOrBeforeTheyBegin(long afterMs, long events) {
     run.cutShort = true;
-    run.more.add(new Fact.SlowClocks(LAYOUT.startOf(FIRST) + afterMs, events));
+    run.more.add(new Fact.SlowClock(LAYOUT.startOf(FIRST) + afterMs, 1000, events));
     expect(Promise.MARKED, "lacks 0");
+  }
+
+  @Test
+  void aSlowClockThatTheGraceCoversExcusesAMarkOnlyIfItsEventsCameLate() {
+    run.cutShort = true;
+    run.graceMs = 1500;
+    run.more.add(new Fact.SlowClock(LAYOUT.startOf(FIRST), 1000, 100));
+    expect(Promise.MARKED, "lacks 0");
+
+    run.more.add(new Fact.SlowEvents(LATE_MS, 1000, FIRST, LAST + 1, 1));
+    assertThat(run.check().ok()).isTrue();
+  }
+
+  @Test
+  void findsAnUnmarkedWindowWithManyEventsOfASenderThatWasBehind() {
+    run.more.add(new Fact.SlowClock(LAYOUT.startOf(FIRST), 1000, 100));
+    run.more.add(new Fact.SlowEvents(LATE_MS, 1000, FIRST + 1, FIRST + 1, 30));
+    assertThat(run.check().ok()).isTrue();
+
+    run.more.add(new Fact.SlowEvents(LATE_MS, 1000, FIRST + 1, LAST + 1, 1));
+    expect(Promise.MARKED, "30 of them from senders that were behind");
+    run.cutShort = true;
+    assertThat(run.check().ok()).isTrue();
   }
 
   @Test

@@ -56,6 +56,7 @@ final class SmallRun {
   final int[] folded = {1, 1, 1, 1};
 
   boolean cutShort;
+  long graceMs = 500;
   List<Integer> admittedMissing = List.of();
   UnaryOperator<WindowResult> forgery = result -> result;
   UnaryOperator<Stream<Fact>> edit = facts -> facts;
@@ -114,7 +115,7 @@ final class SmallRun {
   List<Fact> facts() {
     List<Fact> facts = new ArrayList<>();
     ClusterSettings settings =
-        new ClusterSettings(LAYOUT, "auto", "auto", 500, partialAfterMs, RETENTION_MS);
+        new ClusterSettings(LAYOUT, "auto", "auto", graceMs, partialAfterMs, RETENTION_MS);
     facts.add(new Fact.Began(LAYOUT.startOf(FIRST), settings, Part.WHOLE, 1));
     Receipts receipts = new Receipts(LAYOUT, Duration.ZERO, new Notebook(facts::add, line -> {}));
     acknowledged.forEach(receipts::acknowledged);
