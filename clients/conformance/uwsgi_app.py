@@ -5,6 +5,7 @@ AT_LOAD    records this number while the application loads
 RECORDER   records in a `thread`, or in the signal handler of a `worker`, `mule` or `spooler`, where the number is the signal's
 FORK       forks in each request
 NO_CTYPES  hides that module, as some builds of Python do
+NO_PYTHON  hides the interpreter's own program
 """
 
 import functools
@@ -47,6 +48,8 @@ def application(environ: dict[str, Any], respond: Callable[..., object]) -> list
 
 if os.environ.get("NO_CTYPES"):
     sys.modules["ctypes"] = None  # type: ignore[assignment]
+if os.environ.get("NO_PYTHON"):
+    sys.base_prefix = os.devnull
 if not os.environ.get("LAZY"):
     client()
 if "AT_LOAD" in os.environ:

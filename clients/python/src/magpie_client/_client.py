@@ -1,11 +1,14 @@
 """The public client, and its life across forks and at exit."""
 
+import contextlib
 import functools
 import os
 import time
 import uuid
 from collections.abc import Callable, Iterable
 
+from . import _uwsgi
+from ._courier import Courier
 from ._exit import at_exit
 from ._nodes import ClusterPin
 from ._outbox import Stats
@@ -13,7 +16,7 @@ from ._pool import let_idle_workers_exit
 from ._sender import Sender
 from ._settings import Credentials, FilePath, Settings, parse_url
 from ._signals import before_own_signal
-from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, TIME_LIMIT_MS
+from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, TIME_LIMIT_MS, Event
 from ._worker import at_worker_exit
 
 _TIMEOUT = 10.0
@@ -75,6 +78,7 @@ class Client:
         self._closed = closed
         # By process id, since servers such as uWSGI fork without telling Python.
         self._senders: dict[int, Sender] = {}
+        self._couriers: dict[Sender, Courier] = {}
         return self if closed else _open_clients.setdefault(key, self)
 
     def __reduce__(self) -> "tuple[Callable[..., Client], tuple[object, ...]]":
@@ -100,23 +104,36 @@ class Client:
             sender.outbox.count("invalid")
             sender.log.warn("drops an event: %s", fault)
             return False
-        return sender.add(event)
+        return self._add_without_threads(sender, event) if _uwsgi.stops_threads else sender.add(event)
+
+    def _add_without_threads(self, sender: Sender, event: Event) -> bool:
+        _uwsgi.let_threads_run()
+        if _uwsgi.stops_threads and not self._closed and sender not in self._couriers:
+            with contextlib.suppress(OSError):
+                self._couriers.setdefault(sender, Courier(sender, self._settings, self._pin))
+        return self._couriers.get(sender, sender).add(event)
 
     def flush(self, timeout: float | None = _TIMEOUT) -> Stats:
         """Sends at once, and waits up to `timeout` seconds until all earlier events are settled."""
         sender = self._sender()
         sender.send_now()
+        if courier := self._couriers.get(sender):
+            courier.flush(timeout)
         sender.outbox.await_settled(timeout)
         return self.stats()
 
     def stats(self) -> Stats:
-        return self._sender().outbox.stats()
+        sender = self._sender()
+        courier = self._couriers.get(sender)
+        return courier.stats_with(sender.outbox.stats()) if courier else sender.outbox.stats()
 
     def close(self, timeout: float | None = _TIMEOUT) -> Stats:
         """Takes no more events, and waits up to `timeout` seconds for receipts. What has none by then is `dropped` or `unknown`."""
         self._closed = True
         sender = self._sender()
         sender.begin_close()
+        if courier := self._couriers.get(sender):
+            courier.close(timeout)
         sender.finish_close(timeout)
         if _open_clients.get(self._key) is self:
             _open_clients.pop(self._key, None)

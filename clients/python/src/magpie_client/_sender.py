@@ -75,8 +75,6 @@ class Sender:
         outbox = self.outbox
         if not outbox.add(event):
             return False
-        if _uwsgi.stops_threads:
-            _uwsgi.let_threads_run()
         if self._waiter is None or len(outbox.buffer) == outbox.batch_events:
             self._wake()
         if _uwsgi.stops_threads:

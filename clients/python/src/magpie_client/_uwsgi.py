@@ -1,7 +1,8 @@
 """uWSGI without threads, its default before 2.0.27. An idle process then keeps the interpreter's lock, and the sending thread stands still.
 
 So the first event of a process does what `--enable-threads` does at the start. That takes private symbols of the server, but only
-of releases that will never change again. Where it cannot be done, `record` lets the thread run. See journal/bugs/0.6/clients/uwsgi-holds-events.md.
+of releases that will never change again. Where it cannot be done, a `Courier` sends, and without that `record` lets the thread run.
+See journal/bugs/0.6/clients/uwsgi-holds-events.md.
 """
 
 import sys

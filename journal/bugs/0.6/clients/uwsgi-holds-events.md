@@ -1,6 +1,6 @@
 # Under uWSGI's defaults, the Python client sent only while a request ran
 
-Status: fixed in 0.6. The client's first event switches the server's thread support on.
+Status: fixed in 0.6. The client's first event switches the server's thread support on, or else starts a process that sends for it.
 
 An outside review of 0.5.0 found it with uWSGI 2.0.21, four workers and one request a second. Fifteen seconds after the last of 30 requests, 24 counted, 11 of them redated, and 14 windows were cut short.
 
@@ -32,12 +32,21 @@ an idle worker still held its events until the next request. The switch was reje
 | A POSIX timer | Python runs its handlers only when the interpreter runs, and an idle worker waits in C. |
 | A helper process for each worker | `stats` and `flush` would need a protocol, and each worker twice the processes. |
 
-Only the hook and the switch were built.
+The hook and the switch were built, and later the helper process.
+
+## Where the symbols cannot be reached
+
+There a worker starts a `Courier`: a fresh interpreter with an ordinary sender. Each call is one exchange over a pair of sockets. It sends watermarks too, and outlives a killed worker by ten seconds.
+
+We looked again for a way through uWSGI's public API. Timers and signals need a master. And with one, a signal that a worker registers for itself goes to any worker: in a trial on 2.0.21 with four workers, worker 2 got none of its seven ticks, and the others logged an error for each.
+Only a client that is imported before the fork could register for all.
+A fork in place of a fresh interpreter would keep the worker's memory and sockets, and fails in a worker's second interpreter.
+The switch stays the first choice, since a process costs more: in one run on a busy machine, 23 MB, 0.3 s for the first `record`, and a median of 82 µs for the others, against 2 µs.
 
 ## What remains
 
-Where the symbols cannot be reached, `record` waits until its event is written, for 250 ms at most, and not at all while the cluster is in trouble. No Python code runs in such a worker while it is idle,
-so it holds the events of an outage until its next event or a graceful stop. That is in the terms of the guarantees. A timer would help those that have a master, and a helper process all; neither is built for so rare a setup.
+If the interpreter's program is missing too, or the process ends, `record` waits until its event is written, for 250 ms at most, and not at all while the cluster is in trouble.
+Such a worker holds the events of an outage until its next event or a graceful stop. That is in the terms of the guarantees.
 
 ## Tests
 

@@ -57,7 +57,8 @@ class UwsgiIT {
         "--master --processes 2 --lazy-apps",
         "--master --processes 2 --env LAZY=1",
         "--master --processes 2 --enable-threads",
-        "--master --processes 2 --env NO_CTYPES=1"
+        "--master --processes 2 --env NO_CTYPES=1",
+        "--master --processes 2 --env NO_CTYPES=1 --env NO_PYTHON=1"
       })
   void eachEventArrivesWithoutAFurtherRequest(String options) throws Exception {
     node.serve(node::save);
@@ -69,7 +70,7 @@ class UwsgiIT {
     assertThat(node.saved()).hasSize(8);
     // A worker that cannot end each window must not be awaited as if it could.
     assertThat(node.received.stream().anyMatch(batch -> batch.retryInfo().hasWatermark()))
-        .isEqualTo(!options.contains("NO_CTYPES"));
+        .isEqualTo(!options.contains("NO_PYTHON"));
   }
 
   @ParameterizedTest
@@ -85,7 +86,10 @@ class UwsgiIT {
         "--master --processes 2 --env RECORDER=thread",
         "--master --processes 2 --env RECORDER=worker",
         "--master --mule --env RECORDER=mule",
-        "--master --spooler FOLDER/spool --env RECORDER=spooler"
+        "--master --spooler FOLDER/spool --env RECORDER=spooler",
+        "--processes 3 --env NO_CTYPES=1",
+        "--master --processes 2 --lazy-apps --env NO_CTYPES=1",
+        "--master --mule --env RECORDER=mule --env NO_CTYPES=1"
       })
   void anIdleProcessSendsItsEventsOnceAnOutageHasEnded(String options) throws Exception {
     start(options);
@@ -121,6 +125,7 @@ class UwsgiIT {
         "--processes 1",
         "--processes 3",
         "--master --processes 4 --max-requests 1 --min-worker-lifetime 0 --mule",
+        "--master --processes 2 --env NO_CTYPES=1",
         "--master --processes 2 --spooler FOLDER/spool --py-call-uwsgi-fork-hooks"
       })
   void anEventThatIsRecordedBeforeTheForkOutlastsAnOutage(String options) throws Exception {
@@ -137,7 +142,7 @@ class UwsgiIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--processes 1", "--master --processes 2"})
+  @ValueSource(strings = {"--processes 1", "--master --processes 2", "--master --env NO_CTYPES=1"})
   void aGracefulStopSendsWhatAWorkerHolds(String options) throws Exception {
     start(options + " --exit-on-reload");
     request(0);
