@@ -49,7 +49,7 @@ Five voters that were set up before 0.6 stay exposed while two others are away. 
 | Let three restored founders wait for another member, as a single voter now does | A cluster of three machines has none, and must resume after a power cut. Its backup cannot know that others joined later. |
 | Get there with one bad disk, by replacing voters while they are down | Of five voters, two can miss both handovers. A restart needs four, so two more must have gone back. Among three or four, every other voter must have caught up before a handover. |
 | Let the founders expire after some time | Then every long outage needs an operator. |
-| Resume the single first voter with its memory | **It serves the past,** since it does not start again and so does not wait. Its memory is that of a voter which was paused. The first node that reaches it stops it. The table names this. |
+| Resume the single first voter with its memory | **It serves the past,** since it does not start again and so does not wait. Its memory is that of a voter which was paused. The first node that reaches it stops it. Later [fixed](../voters/single-voter-asks-before-each-write.md) for three or more machines. |
 | Restore a first machine that runs two storage nodes | **It broke the first draft of the fix,** in which any other node could confirm the voter. Now that node must be on another machine. |
 
 ### Fast clocks at a start

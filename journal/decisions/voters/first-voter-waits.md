@@ -1,6 +1,6 @@
 # A restored first voter waits for another machine
 
-Status: in force. A single voter that starts again serves only once a storage node on another machine knows of no other voter, and one voter becomes three only once every storage member has noted it.
+Status: in force. A single voter that starts again serves only once a storage node on another machine knows of no other voter, and one voter becomes three only once every storage member has noted it. Later: it also [asks before each transaction](single-voter-asks-before-each-write.md).
 
 ## The problem
 

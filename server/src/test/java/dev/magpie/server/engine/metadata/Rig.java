@@ -68,7 +68,7 @@ final class Rig implements AutoCloseable {
   /** Starts the only voter again, with the word of the storage node "n" that none was added. */
   TestNode restartSingleVoter() throws IOException {
     TestNode voter = startVoter(0);
-    StorageReports.confirmSingleVoter(voters.get(0), "n", voter.peers);
+    StorageReports.confirmSingleVoter(voters.get(0), endpoint("n"), voter.peers);
     return voter;
   }
 

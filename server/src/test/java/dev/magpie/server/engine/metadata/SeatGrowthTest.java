@@ -9,8 +9,10 @@ import dev.magpie.server.contracts.cluster.Copies;
 import dev.magpie.server.engine.metadata.voter.SeatGrowth;
 import dev.magpie.server.engine.metadata.voter.VoterRequests;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -258,6 +260,95 @@ class SeatGrowthTest {
     cluster.awaitWaiting("v0", OUTGROWN);
   }
 
+  /**
+   * The first process stands for the snapshot. It idles and hears nothing, while the cluster grows
+   * from a copy of its disk.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstVoterThatIsResumedWithItsMemoryCommitsNothing(boolean membersRun) throws Exception {
+    AtomicBoolean frozen = new AtomicBoolean();
+    cluster = new VoterCluster(dir, 1);
+    cluster.startFreezing("v0", frozen::get).join();
+    join("m", "n");
+    cluster.write("v0", 5);
+    cluster.awaitNoted("v0", "v0");
+    cluster.stop("m", "n");
+    frozen.set(true);
+    Path disk = cluster.backUp("v0");
+
+    try (VoterCluster.Node resumed = cluster.disown("v0")) {
+      Rig.copy(disk, cluster.dataDir("v0"));
+      grow(THREE, "v0");
+      startListing(THREE, "a", "b", "v0", "m", "n");
+      cluster.write("a", 5);
+      if (!membersRun) {
+        cluster.stopAll();
+      }
+      assertThat(resumed.serves()).isTrue();
+
+      frozen.set(false);
+      cluster.tryToWrite(resumed);
+
+      if (!membersRun) {
+        startListing(THREE, THREE);
+      }
+      cluster.assertNothingLost(THREE);
+      await("it has stopped", () -> !resumed.serves());
+    }
+  }
+
+  @Test
+  void aSingleVoterGoesOnWithoutEitherOfTwoMembersAndResumesAfterBothWereAway() throws Exception {
+    cluster = new VoterCluster(dir, 1).found();
+    join("m", "n");
+    String epoch = epochOfFirstVoter();
+    for (String away : List.of("m", "n")) {
+      cluster.stop(away);
+      cluster.write("v0", 5);
+      join(away);
+    }
+    assertThat(epochOfFirstVoter()).isEqualTo(epoch);
+
+    cluster.stop("m", "n");
+    cluster.tryToWrite(cluster.node("v0"));
+    await("it waits", () -> cluster.node("v0").waitingFor().contains("(m or n) " + UNCONFIRMED));
+
+    join("n");
+    cluster.assertNothingLost("v0");
+  }
+
+  @Test
+  void aSingleVoterGoesOnWithoutItsOnlyOtherMember() throws Exception {
+    cluster = new VoterCluster(dir, 1).found();
+    join("n");
+    cluster.stop("n");
+
+    cluster.write("v0", 5);
+  }
+
+  @Test
+  void anEmptyNodeAtANewAddressConfirmsASingleVoterInALostMembersPlace() throws Exception {
+    foundWithMembersAndStop("m", "n");
+    Rig.delete(cluster.dataDir("n"));
+    cluster.moveTo("n", Rig.endpoint("n"));
+
+    cluster.start("v0", "n");
+
+    cluster.assertNothingLost("v0");
+  }
+
+  /** Nodes of 0.5 know only the older question. */
+  @Test
+  void membersOfTheLastReleaseConfirmASingleVotersWrites() throws Exception {
+    foundWithMembersAndStop("m", "n");
+
+    cluster.start("v0");
+    cluster.startWithout("voter.storage-question", cluster.configListing("n", "v0"));
+
+    cluster.assertNothingLost("v0");
+  }
+
   @Test
   void threeBecomeFiveBesideOneOldDisk() throws Exception {
     foundAndStop(3);
@@ -375,13 +466,21 @@ class SeatGrowthTest {
 
   private void foundWithMembersAndStop(String... members) throws Exception {
     cluster = new VoterCluster(dir, 1).found();
+    join(members);
+    cluster.write("v0", 5);
+    cluster.awaitNoted("v0", "v0");
+    cluster.stopAll();
+  }
+
+  private void join(String... members) throws Exception {
     for (String member : members) {
       cluster.start(member);
       cluster.node(member).join();
     }
-    cluster.write("v0", 5);
-    cluster.awaitNoted("v0", "v0");
-    cluster.stopAll();
+  }
+
+  private String epochOfFirstVoter() throws IOException {
+    return Files.readString(cluster.files("v0", "currentEpoch").get(0));
   }
 
   private void assertKeepsWaiting(String voter, String reason) throws Exception {

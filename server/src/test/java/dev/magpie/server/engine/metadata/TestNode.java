@@ -2,6 +2,7 @@ package dev.magpie.server.engine.metadata;
 
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.engine.metadata.voter.StorageReports;
 import dev.magpie.server.engine.metadata.voter.Voter;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.engine.net.NettyPeers;
@@ -34,6 +35,7 @@ final class TestNode implements AutoCloseable {
             loops,
             new InetSocketAddress(config.listen(), config.ports().peer()),
             config.self().peerAddress());
+    StorageReports.answerFor(config.self(), peers);
     voter = config.has(Role.VOTER) ? Voter.start(config, peers, elapsedMs) : null;
   }
 

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -133,6 +134,22 @@ final class VoterCluster implements AutoCloseable {
     }
   }
 
+  /** Neither asks nor answers while it is frozen. */
+  private record Freezing(Peers real, BooleanSupplier isFrozen) implements Peers {
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      return new OneWay(real, any -> isFrozen.getAsBoolean()).ask(address, request, timeoutMs);
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      real.serve(
+          type,
+          request -> isFrozen.getAsBoolean() ? new CompletableFuture<>() : handler.apply(request));
+    }
+  }
+
   private interface Visit {
     void with(ZooKeeper client) throws KeeperException, InterruptedException;
   }
@@ -203,6 +220,12 @@ final class VoterCluster implements AutoCloseable {
   void startOneWay(String id) throws Exception {
     running.put(id, new Node(config(id), real -> new OneWay(real, any -> true)));
     await("it is up", () -> VoterRequests.hasDatabase(endpoint(id), node(id).peers).get());
+  }
+
+  /** Starts a node that exchanges no messages with other nodes while the condition holds. */
+  Node startFreezing(String id, BooleanSupplier isFrozen) throws IOException {
+    running.put(id, new Node(config(id), real -> new Freezing(real, isFrozen)));
+    return node(id);
   }
 
   /** Gives the id to a new machine with an empty disk. The caller must close the old process. */

@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.server.Request;
@@ -65,6 +67,7 @@ final class GuardedPeer extends QuorumPeer {
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
   private final CallBacks callBacks;
+  private final LongPredicate mayCommit;
   private final Guard guard;
   private final ProofRenewal renewal;
   private final Handicaps handicaps;
@@ -76,9 +79,15 @@ final class GuardedPeer extends QuorumPeer {
   private @Nullable Standing followed;
   private Map<Long, Endpoint> addressed;
 
+  /** {@code mayCommit} is told when a request came, and may block. */
   GuardedPeer(
-      NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness, CallBacks callBacks)
+      NodeConfig config,
+      OtherVoters otherVoters,
+      LeaderFitness fitness,
+      CallBacks callBacks,
+      LongPredicate mayCommit)
       throws IOException {
+    this.mayCommit = mayCommit;
     this.otherVoters = otherVoters;
     this.fitness = fitness;
     this.callBacks = callBacks;
@@ -583,6 +592,12 @@ final class GuardedPeer extends QuorumPeer {
     @Override
     public Proposal propose(Request request) throws XidRolloverException {
       ResumeGuard.haltIfResumed();
+      // A node that stops learns nothing from the answer, and the others may have stopped first.
+      boolean leaves = request.type == OpCode.closeSession && request.cnxn != null;
+      if (!leaves && !mayCommit.test(request.createTime)) {
+        // ZooKeeper's own way to end a term before a proposal.
+        throw new XidRolloverException("the only voter is not confirmed");
+      }
       return super.propose(request);
     }
 

@@ -408,7 +408,8 @@ public final class Seating {
   /** For the thread that saves. */
   StorageRollCall.Report report(@Nullable String clusterId, String machine) {
     int known = Math.max(seats.size(), succession.known().seats().size());
-    return new StorageRollCall.Report(clusterId, self.id(), machine, known, saved.size());
+    return new StorageRollCall.Report(
+        clusterId, self.id(), machine, self.peerAddress(), known, saved.size());
   }
 
   /** A note is dropped if it turns out to be another cluster's, but saved seats never would be. */
