@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.SocketFactory;
 
 /** One connection in the binary protocol, which sends whatever bytes it is given. */
 final class BinaryCaller implements AutoCloseable {
@@ -21,11 +22,15 @@ final class BinaryCaller implements AutoCloseable {
   private final DataOutputStream out;
 
   BinaryCaller(URI node) throws IOException {
-    socket = new Socket(node.getHost(), node.getPort());
+    this(SocketFactory.getDefault(), node, Frames.opening());
+  }
+
+  BinaryCaller(SocketFactory sockets, URI node, byte[] opening) throws IOException {
+    socket = sockets.createSocket(node.getHost(), node.getPort());
     socket.setSoTimeout((int) Eventually.LIMIT_MS);
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    out.write(Frames.opening());
+    out.write(opening);
     out.flush();
     greeting = read();
   }

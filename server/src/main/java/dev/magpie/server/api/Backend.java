@@ -4,6 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
@@ -90,6 +91,12 @@ public interface Backend {
 
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
+
+  /** Whether the cluster's format allows {@link Batch#CODED_FORM}. It never refuses. */
+  boolean takesCodedForm();
+
+  /** The list of names that this audience's sender should use, from memory. It never refuses. */
+  NameList listFor(String source, String audience);
 
   /** Whoever saves or withdraws a sender's batch must have credit for it from here. */
   Credits credits();

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
@@ -127,6 +128,17 @@ final class NodeBackend implements Backend {
   public CompletableFuture<Receipt> save(Batch batch) {
     long beganNanos = System.nanoTime();
     return acks.watch(coreAs(Role.INGEST).ingest().save(batch), beganNanos);
+  }
+
+  @Override
+  public boolean takesCodedForm() {
+    return peers.format() > Version.PREVIOUS_FORMAT;
+  }
+
+  @Override
+  public NameList listFor(String source, String audience) {
+    Joined parts = partsIfJoined();
+    return parts == null ? NameList.NONE : parts.core().lists().offeredTo(source, audience);
   }
 
   @Override

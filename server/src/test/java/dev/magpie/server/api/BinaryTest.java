@@ -114,6 +114,18 @@ class BinaryTest extends ServedApi {
   }
 
   @Test
+  void aConnectedSenderIsToldOnceThatTheUpgradeIsFinalized() throws Exception {
+    Socket socket = open();
+    backend.takesCodedForm = true;
+
+    say(socket, frame(batch(0, 1)));
+    assertThat(((Reply.Greeting) read(socket)).form()).isEqualTo(Batch.CODED_FORM);
+    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+    say(socket, frame(batch(1, 1)));
+    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+  }
+
+  @Test
   void aNodeThatMayBeBehindGreetsNobodyButStillGivesReceipts() throws Exception {
     Socket connected = open();
     backend.mayBeBehind = true;

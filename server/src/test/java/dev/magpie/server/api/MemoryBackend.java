@@ -7,6 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
@@ -59,6 +60,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   final AtomicInteger regionReads = new AtomicInteger();
   final AtomicInteger resultReads = new AtomicInteger();
   final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+  volatile boolean takesCodedForm;
   volatile long generation;
 
   volatile Function<Batch, CompletableFuture<Receipt>> saver =
@@ -203,6 +205,16 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public boolean isNodeUrl(String url) {
     return url.equals("http://other-node:7401");
+  }
+
+  @Override
+  public boolean takesCodedForm() {
+    return takesCodedForm;
+  }
+
+  @Override
+  public NameList listFor(String source, String audience) {
+    return NameList.NONE;
   }
 
   @Override

@@ -77,6 +77,7 @@ final class Host {
   // If positive, reading so many bytes of requests takes those threads' processor for a ms.
   private long readBytesPerMs;
   long receivedBytes;
+  int listsAppended;
   long cpuDelayMs;
   long logDelayMs;
   // Its writers get no more than one entry through in this time.

@@ -13,6 +13,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.RetryInfo;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.WindowResult;
@@ -92,6 +93,9 @@ final class Model {
   // The batches that a sender has asked to withdraw. Only they may have pieces that lack their
   // events.
   final Set<BatchId> withdrawn = new HashSet<>();
+
+  // The ids of all lists that have been durable.
+  final Set<Long> listsEver = new HashSet<>();
 
   private final Regions registry;
   private final Map<BatchId, Long> refusalsWhenSent = new HashMap<>();
@@ -173,6 +177,17 @@ final class Model {
             one -> fromMs <= one.watermarkMs() && one.watermarkMs() <= toMs && !one.isSaved());
   }
 
+  /** For a batch that is saved. */
+  Receipt receiptOf(Sent batch) {
+    List<Receipt.Redated> redated = new ArrayList<>();
+    for (int i = 0; i < batch.events().size(); i++) {
+      if (batch.windows()[i] != layout.windowOf(batch.events().get(i).timeMs())) {
+        redated.add(new Receipt.Redated(i, batch.windows()[i]));
+      }
+    }
+    return new Receipt(batch.events().size(), redated);
+  }
+
   List<Saved> savedIn(long window) {
     return windows.getOrDefault(window, List.of());
   }
@@ -242,12 +257,20 @@ final class Model {
   }
 
   boolean leavesACheckpointOpen(String log, byte[] entry) {
+    return isOfKind(log, entry, 1);
+  }
+
+  boolean statesLists(String log, byte[] entry) {
+    return isOfKind(log, entry, 7);
+  }
+
+  private boolean isOfKind(String log, byte[] entry, int kind) {
     if (!groupLogs.contains(log)) {
       return false;
     }
     ByteSource in = new ByteSource(entry);
     in.unsigned(); // The version.
-    return in.unsigned() == 1;
+    return in.unsigned() == kind;
   }
 
   void durable(String log, byte[] entry) {
@@ -416,6 +439,7 @@ final class Model {
     if (kind == 7) {
       scheduler.check(version == 7, Promise.SAVED_ONCE, () -> "0.5 cannot read lists");
       noteLists(group, items);
+      listsEver.addAll(group.lists.keySet());
     }
     if (kind == 0) {
       for (Piece piece :

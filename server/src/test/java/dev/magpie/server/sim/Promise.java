@@ -14,6 +14,8 @@ enum Promise {
   SAVED_ONCE,
   /** A receipt's events are durable, in the windows that it names. A refusal is true too. */
   TRUE_RECEIPT,
+  /** A sender is given only lists that are durable, and made from its own audience's events. */
+  OWN_LISTS,
   /** An event is redated only if its window is sealed or more than one ahead. */
   OWN_WINDOW,
   /**

@@ -268,20 +268,16 @@ final class Source {
   }
 
   private void received(Sent batch, Receipt receipt, boolean wasSaved) {
-    List<Receipt.Redated> redated = new ArrayList<>();
-    for (int i = 0; i < batch.events().size(); i++) {
-      if (batch.windows()[i] != layout.windowOf(batch.events().get(i).timeMs())) {
-        redated.add(new Receipt.Redated(i, batch.windows()[i]));
-      }
-    }
     scheduler.check(
-        batch.isSaved() && receipt.equals(new Receipt(batch.events().size(), redated)),
+        batch.isSaved() && receipt.equals(model.receiptOf(batch)),
         Promise.TRUE_RECEIPT,
         () -> batch.id() + " is in " + Arrays.toString(batch.windows()) + ", but " + receipt);
     long sequence = batch.id().sequence();
     if (wasSaved) {
       scheduler.reach(
-          redated.isEmpty() ? Rare.RETRY_OF_A_SAVED_BATCH : Rare.RETRY_OF_A_REDATED_BATCH);
+          receipt.redated().isEmpty()
+              ? Rare.RETRY_OF_A_SAVED_BATCH
+              : Rare.RETRY_OF_A_REDATED_BATCH);
     } else if (sequence < highestSaved) {
       scheduler.reach(Rare.SAVED_AFTER_A_LATER_BATCH);
     }

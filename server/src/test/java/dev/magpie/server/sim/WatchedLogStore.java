@@ -239,6 +239,7 @@ final class WatchedLogStore implements LogStore {
       scheduler.check(entry.length <= LogStore.MAX_ENTRY_BYTES, Promise.NO_SURPRISE, () -> "size");
       Append append = new Append(next++, entry, new CompletableFuture<>());
       held.add(append);
+      life.host.listsAppended += model.statesLists(log, entry) ? 1 : 0;
       if (life.host.groupBytesPerMs > 0) {
         Spell busy = life.host.groupsHang;
         busy.lastFor(Math.max(0, busy.leftMs()) + entry.length / life.host.groupBytesPerMs);

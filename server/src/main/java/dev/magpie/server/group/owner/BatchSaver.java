@@ -18,6 +18,7 @@ import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.closing.WindowSealer;
 import dev.magpie.server.group.entry.BatchItems;
 import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.lists.ListKeeper;
 import dev.magpie.server.group.owner.Inbox.PendingBatch;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
 import dev.magpie.server.group.state.Admission;
@@ -53,6 +54,7 @@ final class BatchSaver {
   private final SpanStage spans;
   private final Admission admission;
   private final WindowSealer sealer;
+  private final ListKeeper lists;
   private final SaveTimer timer;
   private final Supplier<SlowLimits> slowLimits;
   private final Runnable nextStep;
@@ -76,6 +78,7 @@ final class BatchSaver {
       SpanStage spans,
       Admission admission,
       WindowSealer sealer,
+      ListKeeper lists,
       SaveTimer timer,
       Supplier<SlowLimits> slowLimits,
       Runnable nextStep) {
@@ -87,6 +90,7 @@ final class BatchSaver {
     this.spans = spans;
     this.admission = admission;
     this.sealer = sealer;
+    this.lists = lists;
     this.timer = timer;
     this.slowLimits = slowLimits;
     this.nextStep = nextStep;
@@ -149,7 +153,7 @@ final class BatchSaver {
     }
     // First, since a batch of spans is told the index of its entry when it is admitted.
     for (int i = 0; hasRoom && i < pendingBatches.size(); i++) {
-      state.keepListsFor(pendingBatches.get(i).batch(), open, lists -> send(lists.toBytes(), true));
+      state.keepListsFor(pendingBatches.get(i).batch(), open, kept -> send(kept.toBytes(), true));
     }
     for (PendingBatch pending : pendingBatches) {
       Batch batch = pending.batch();
@@ -170,6 +174,7 @@ final class BatchSaver {
         }
         if (added != null) {
           sealer.noteArrival(added, open, nowMs);
+          lists.note(added);
           entry.add(added);
         } else if (batch.size() > 0 || batch.spans().records() == 0) {
           sealer.noteRepeat(batch);

@@ -22,6 +22,8 @@ import dev.magpie.server.group.closing.RollCall;
 import dev.magpie.server.group.closing.WindowJudge;
 import dev.magpie.server.group.closing.WindowSealer;
 import dev.magpie.server.group.entry.GroupLog;
+import dev.magpie.server.group.lists.ListKeeper;
+import dev.magpie.server.group.lists.ListShelf;
 import dev.magpie.server.group.spans.SpanSearch;
 import dev.magpie.server.group.state.Admission;
 import dev.magpie.server.group.state.Follower;
@@ -216,6 +218,12 @@ final class GroupOwner {
                 new GroupRequests.Sealed(group.parts.sealedBelow(), group.parts.sealEnd())));
   }
 
+  CompletableFuture<ListShelf.Offers> offers(ListShelf.Query query) {
+    return serving.isDone()
+        ? serving.thenApply(group -> query.answerWith(group.lists.offered()))
+        : CompletableFuture.failedFuture(Refusal.unavailable("the log is being replayed"));
+  }
+
   /** A batch beyond it is withdrawn for good, so an owner that may never serve does not say. */
   CompletableFuture<GroupRequests.Limit> limit() {
     return whenServing(
@@ -348,6 +356,7 @@ final class GroupOwner {
     private final SealedParts parts;
     private final SpanLookups lookups;
     private final SpanStage spans;
+    private final ListKeeper lists;
     private final Admission admission;
     private final WindowSealer sealer;
     private final BatchSaver saver;
@@ -358,8 +367,13 @@ final class GroupOwner {
           new SealedParts(context, term, log, state, memory, () -> rebuiltMs = loop.nowMs());
       this.lookups = new SpanLookups(term, log, state.saved(), memory::allowance);
       this.spans = new SpanStage(state, inbox, lookups, timer);
+      this.lists = new ListKeeper(context, term, state, memory::allowance);
       this.admission =
-          new Admission(memory, lease, state, () -> parts.heapBytes() + lookups.heapBytes());
+          new Admission(
+              memory,
+              lease,
+              state,
+              () -> parts.heapBytes() + lookups.heapBytes() + lists.heapBytes());
       this.sealer =
           new WindowSealer(
               context,
@@ -383,6 +397,7 @@ final class GroupOwner {
               spans,
               admission,
               sealer,
+              lists,
               timer,
               slowLimits,
               this::step);
@@ -413,6 +428,7 @@ final class GroupOwner {
         saver.saveWaiting();
       }
       long untilSealMs = sealWhatIsDue() - context.timeMs();
+      lists.look();
       term.schedule(Math.max(1, Math.min(waitMs, untilSealMs)), this::tick);
     }
 

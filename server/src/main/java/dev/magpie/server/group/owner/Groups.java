@@ -16,6 +16,7 @@ import dev.magpie.server.group.closing.Noted;
 import dev.magpie.server.group.closing.RefusalReports;
 import dev.magpie.server.group.closing.RollCall;
 import dev.magpie.server.group.entry.GroupLog;
+import dev.magpie.server.group.lists.ListShelf;
 import dev.magpie.server.group.owner.GroupRequests.Backpressure;
 import dev.magpie.server.group.owner.GroupRequests.ExtendAttributes;
 import dev.magpie.server.group.owner.GroupRequests.LimitQuery;
@@ -123,6 +124,7 @@ public final class Groups {
         });
     peers.serve(
         SequenceQuery.class, query -> ask(query.group(), owner -> owner.nextSequence(query)));
+    peers.serve(ListShelf.Query.class, query -> ask(query.group(), owner -> owner.offers(query)));
     peers.serve(LimitQuery.class, query -> ask(query.group(), GroupOwner::limit));
     peers.serve(ExtendAttributes.class, wish -> ask(wish.group(), owner -> owner.extend(wish)));
     peers.serve(

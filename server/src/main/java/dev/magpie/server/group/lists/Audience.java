@@ -1,0 +1,81 @@
+package dev.magpie.server.group.lists;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.NameList;
+
+/** Watches how well the list of one audience does, and says when to try for a better one. */
+final class Audience {
+  /** With fewer events in a window, an audience gets no list. */
+  private static final int LEAST_EVENTS = 2_000;
+
+  /** One event in so many is looked up in the list. */
+  private static final int PROBE_STRIDE = 64;
+
+  /** See {@link Coverage#worth}. */
+  private static final double LOSS_FOR_TRIAL = 0.10;
+
+  private static final int GROWTH_FOR_TRIAL = 4;
+
+  // In windows. A short outage must not cost a list.
+  private static final int USELESS_WINDOWS = 3;
+  private static final int TRIAL_PAUSE = 30;
+  private static final int TRIAL_PAUSE_WITHOUT_LIST = 6;
+
+  final String name;
+  private Coverage probe = new Coverage(NameList.NONE);
+  private long events;
+  private long lastEvents;
+  private long triedEvents;
+  private double bestWorth;
+  private int windowsToTrial;
+  private int uselessWindows;
+
+  Audience(String name) {
+    this.name = name;
+  }
+
+  NameList list() {
+    return probe.list;
+  }
+
+  void use(NameList list) {
+    probe = list.id() == probe.list.id() ? probe : new Coverage(list);
+  }
+
+  void note(Batch batch) {
+    events += batch.size();
+    if (probe.events * PROBE_STRIDE < events) {
+      probe.add(batch);
+    }
+  }
+
+  /** In this window or the last. */
+  long events() {
+    return Math.max(events, lastEvents);
+  }
+
+  boolean wantsTrial() {
+    return windowsToTrial <= 0 && events() >= LEAST_EVENTS;
+  }
+
+  /** The worth is that of the list with which the trial has left it. */
+  void noteTrial(double worth, long eventsInWindow) {
+    bestWorth = worth;
+    triedEvents = eventsInWindow;
+    uselessWindows = worth > 0 ? 0 : uselessWindows;
+    windowsToTrial = worth > 0 ? TRIAL_PAUSE : TRIAL_PAUSE_WITHOUT_LIST;
+  }
+
+  /** Returns whether its list is still worth having. */
+  boolean endWindow() {
+    double worth = probe.worth(events);
+    bestWorth = Math.max(bestWorth, worth);
+    uselessWindows = worth > 0 ? 0 : uselessWindows + 1;
+    boolean changed = worth < bestWorth - LOSS_FOR_TRIAL || events > GROWTH_FOR_TRIAL * triedEvents;
+    windowsToTrial = changed ? 0 : windowsToTrial - 1;
+    probe = new Coverage(probe.list);
+    lastEvents = events;
+    events = 0;
+    return uselessWindows <= USELESS_WINDOWS;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.magpie.server.group.lists;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
+import dev.magpie.summary.counter.RepeatedKeys;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a list from up to a window of one audience's events, and then tries it beside the present
+ * one on the events that follow. A list always covers its own sample well, even a flood of keys
+ * that never come again, so only later events can show its worth.
+ */
+final class ListTrial {
+  /** One below a power of two, so that no number of 14 bits lies beyond the list. */
+  private static final int MAX_MERCHANTS = 16_383;
+
+  private static final int MAX_NAME_BYTES = 400_000;
+  private static final int MAX_REGION_BYTES = 32_000;
+
+  /** A name that comes less often in a window does not pay for its place in the log. */
+  private static final int LEAST_COUNT = 3;
+
+  /** The test takes this part of a window, and at least so many events. */
+  private static final int TESTS_IN_WINDOW = 20;
+
+  private static final int LEAST_TESTED = 1_000;
+
+  final Audience audience;
+  final long beganMs;
+  final Coverage present;
+  private final long windowMs;
+  private final long roomBytes;
+  private final RepeatedKeys merchants;
+  private final RepeatedKeys regions;
+  private @Nullable Coverage candidate;
+  private long sampledMs;
+  private long events;
+
+  /** The sample takes at most {@code roomBytes}, and the list less. */
+  ListTrial(Audience audience, long nowMs, long windowMs, long roomBytes) {
+    this.audience = audience;
+    this.present = new Coverage(audience.list());
+    this.beganMs = nowMs;
+    this.windowMs = windowMs;
+    this.roomBytes = roomBytes;
+    this.merchants = new RepeatedKeys(roomBytes);
+    this.regions = new RepeatedKeys(roomBytes / 32);
+  }
+
+  void add(Batch batch) {
+    events += batch.size();
+    if (candidate != null) {
+      candidate.add(batch);
+      present.add(batch);
+    } else if (!merchants.isFull()) {
+      for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+        merchants.add(event.merchantBytes(), event.merchantOffset(), event.merchantLength());
+      }
+      for (String region : batch.regions()) {
+        byte[] name = region.getBytes(StandardCharsets.UTF_8);
+        regions.add(name, 0, name.length);
+      }
+    }
+  }
+
+  /** Gives the new list once it is tested. Its id comes from the seed and from its content. */
+  @Nullable Coverage advance(long nowMs, List<?> seed) {
+    if (candidate == null && (merchants.isFull() || nowMs - beganMs >= windowMs)) {
+      sampledMs = nowMs;
+      long nameBytes = Math.min(MAX_NAME_BYTES, roomBytes / 8);
+      List<String> names = merchants.busiest(LEAST_COUNT, MAX_MERCHANTS, nameBytes);
+      List<String> places = regions.busiest(LEAST_COUNT, NameList.MAX_REGIONS, MAX_REGION_BYTES);
+      candidate = new Coverage(NameList.of(idOf(seed, names, places), places, names, List.of()));
+    }
+    long testMs = nowMs - sampledMs;
+    return candidate != null
+            && testMs >= (candidate.events < LEAST_TESTED ? windowMs : windowMs / TESTS_IN_WINDOW)
+        ? candidate
+        : null;
+  }
+
+  private long idOf(List<?> seed, List<String> names, List<String> places) {
+    return Layout.hashOf(List.of(audience.name, seed, names, places).toString()) | 1;
+  }
+
+  long eventsInWindow(long nowMs) {
+    return events * windowMs / Math.max(1, nowMs - beganMs);
+  }
+
+  long heapBytes() {
+    return merchants.heapBytes() + regions.heapBytes();
+  }
+}
