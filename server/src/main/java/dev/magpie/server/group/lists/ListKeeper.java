@@ -30,7 +30,9 @@ public final class ListKeeper {
   /** See {@link Coverage#worth}. Each sender must be sent a new list. */
   private static final double GAIN_FOR_NEW_LIST = 0.03;
 
-  /** A trial costs more than counting does, so in the long run it gets about this part of the time. */
+  /**
+   * A trial costs more than counting does, so in the long run it gets about this part of the time.
+   */
   private static final int TRIAL_SHARE = 16;
 
   private static final int ALLOWANCE_PER_TRIAL = 16;
@@ -153,7 +155,9 @@ public final class ListKeeper {
     trial = null;
     // The credit is enough for each audience's first trial.
     long creditMs = MAX_AUDIENCES * TRIAL_SHARE * windowMs;
-    restedMs = Math.max(restedMs, nowMs - creditMs) + TRIAL_SHARE * Math.min(windowMs, nowMs - ending.beganMs);
+    restedMs =
+        Math.max(restedMs, nowMs - creditMs)
+            + TRIAL_SHARE * Math.min(windowMs, nowMs - ending.beganMs);
     Audience audience = ending.audience;
     long events = ending.eventsInWindow(nowMs);
     double worth = ending.present.worth(events);
