@@ -7,11 +7,13 @@ import java.util.function.IntToLongFunction;
 
 /**
  * CodecCost KIND BATCH LIST [SEED]: what form 6 takes on one group's window of generated traffic.
- * Run it as a source file, with the classes of protocol and lab, and their jars. Times are the
- * thread's CPU time for each event: the median of 15 passes over about 2 million events.
+ * Run it as a source file, with the classes of protocol and lab, and their jars. Times are ns of
+ * the thread's CPU for each event. The steps take turns, each on the next 200,000 of 2 million
+ * events, and the tenth-best of 150 turns is shown, since busy neighbours only ever add time.
  */
 public class CodecCost {
   static final long NOW_MS = 1_800_000_000_000L;
+  static final int TURNS = Integer.getInteger("turns", 150);
   static long sink;
   static int events;
 
@@ -82,19 +84,22 @@ public class CodecCost {
         .smallLatenciesUs().length + decoded.merchants().length + decoded.ownNames().length
         + decoded.roamingEvents().length + decoded.flags().length);
     steps.keySet().removeIf(name -> !name.matches(System.getProperty("only", ".*")));
-    steps.forEach((name, step) -> System.out.printf("  %s %.2f", name, time(step, count)));
+    Map<String, double[]> times = new LinkedHashMap<>();
+    for (int turn = 0; turn < TURNS; turn++) {
+      int from = turn % 10 * (count / 10), to = from + count / 10;
+      int size10 = Arrays.stream(bodies, from, to).mapToInt(CodedEvents::size).sum();
+      for (var step : steps.entrySet()) {
+        times.computeIfAbsent(step.getKey(), name -> new double[TURNS])[turn] = time(step.getValue(), from, to) / size10;
+      }
+    }
+    times.forEach((name, all) -> System.out.printf("  %s %.2f", name, Arrays.stream(all).sorted().toArray()[9]));
     System.out.println();
   }
 
-  static double time(IntToLongFunction step, int count) {
-    double[] passes = new double[20];
-    for (int pass = 0; pass < passes.length; pass++) {
-      long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      for (int b = 0; b < count; b++) sink += step.applyAsLong(b);
-      passes[pass] = 1.0 * (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start) / events;
-    }
-    Arrays.sort(passes, 5, 20);
-    return passes[12];
+  static double time(IntToLongFunction step, int from, int to) {
+    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int b = from; b < to; b++) sink += step.applyAsLong(b);
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
   }
 
   /** From another window of one group at the reference load. */

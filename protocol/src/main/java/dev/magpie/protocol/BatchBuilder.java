@@ -213,7 +213,8 @@ public final class BatchBuilder {
         .writeTo(out, list.id());
     EventArrays arrays = EventArrays.withRoomFor(size);
     int[] merchants = readInto(arrays);
-    new EventEncoder(arrays, size, list, out).write(regions, events.array(), merchants, extras);
+    new EventEncoder(arrays, size, list, out)
+        .write(regions, events.array(), merchants, null, extras);
     return out.toBytes();
   }
 

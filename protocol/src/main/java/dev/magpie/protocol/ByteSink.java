@@ -125,13 +125,6 @@ public final class ByteSink {
     return bytes;
   }
 
-  /** Adds so many zeros, and returns the array, which has room for a word after them. */
-  byte[] zeros(int count) {
-    Arrays.fill(room(count), size, size + count, (byte) 0);
-    size += count;
-    return bytes;
-  }
-
   /** Keeps just this many bytes of the array. */
   void resize(int kept) {
     size = kept;

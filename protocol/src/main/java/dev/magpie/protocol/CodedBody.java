@@ -114,7 +114,7 @@ final class CodedBody implements BatchBody {
       extras.set(i, decoded.labelsOf(i, list()), decoded.amountOf(i));
     }
     new EventEncoder(EventArrays.of(decoded), size(), other, out)
-        .write(regions(), text, merchants, extras);
+        .write(regions(), text, merchants, null, extras);
   }
 
   /** Returns one array with all names, and gives each event a {@link Slice} of it. */

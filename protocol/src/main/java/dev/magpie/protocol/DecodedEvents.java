@@ -50,6 +50,7 @@ public final class DecodedEvents {
   private boolean latenciesAreSmall;
   private int[] merchants = NO_INTS;
   private int[] ownNames = NO_INTS;
+  private byte[] spare = NO_BYTES;
   private byte[] ownBytes = NO_BYTES;
   private int[] roamingEvents = NO_INTS;
   private int[] roamingRegions = NO_INTS;
@@ -199,7 +200,7 @@ public final class DecodedEvents {
       smallLatenciesUs = withRoom(smallLatenciesUs, size + RiceColumn.SLACK);
       latenciesAreSmall = true;
       if (numbers == null && events.latencies.isSurelyBelow(Integer.MAX_VALUE - events.leastUs)) {
-        events.latencies.read((int) events.leastUs, smallLatenciesUs);
+        events.latencies.read((int) events.leastUs, smallLatenciesUs, spare());
       } else {
         long[] all = latenciesUs();
         long bits = 0;
@@ -263,7 +264,7 @@ public final class DecodedEvents {
     if (lacks(ROAMING)) {
       roamingEvents = withRoom(roamingEvents, roamingCount + RiceColumn.SLACK);
       roamingRegions = withRoom(roamingRegions, roamingCount());
-      events.roaming.read(roamingEvents, roamingRegions);
+      events.roaming.read(roamingEvents, roamingRegions, spare());
     }
     return roamingEvents;
   }
@@ -296,7 +297,7 @@ public final class DecodedEvents {
     if (lacks(FLAGS)) {
       flaggedEvents = withRoom(flaggedEvents, flaggedCount + RiceColumn.SLACK);
       flags = withRoom(flags, flaggedCount());
-      events.flagged.read(flaggedEvents, flags);
+      events.flagged.read(flaggedEvents, flags, spare());
     }
     return flaggedEvents;
   }
@@ -363,6 +364,13 @@ public final class DecodedEvents {
   public @Nullable Amount amountOf(int event) {
     int unit = events.hasAmounts() ? units()[event] : -1;
     return unit < 0 ? null : new Amount(amounts[event], unitNames().get(unit));
+  }
+
+  private byte[] spare() {
+    if (spare.length < size + RiceColumn.SLACK) {
+      spare = new byte[grown(spare.length, size + RiceColumn.SLACK)];
+    }
+    return spare;
   }
 
   private static long[] withRoom(long[] array, int room) {

@@ -19,6 +19,7 @@ final class EventArrays {
   int flaggedCount;
   final int[] numbers;
   final int[] hashes;
+  final int[] places;
   private byte[] text = {};
   private ByteSink sink = new ByteSink(0);
   private char[] slots = {};
@@ -30,6 +31,7 @@ final class EventArrays {
     spare = new long[room];
     flagged = new long[room];
     numbers = new int[room + NumberColumn.SLACK];
+    places = new int[room];
     hashes = new int[room + 1];
   }
 

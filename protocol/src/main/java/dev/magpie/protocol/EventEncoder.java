@@ -35,9 +35,16 @@ final class EventEncoder {
   }
 
   /**
-   * @param merchants a {@link Slice} of the text for each event
+   * @param names each a {@link Slice} of the text
+   * @param nameOfEvent an index into those for each event, which must come in order of first
+   *     mention. Null if each event has its own
    */
-  void write(List<String> regions, byte[] text, int[] merchants, @Nullable EventExtras extras) {
+  void write(
+      List<String> regions,
+      byte[] text,
+      int[] names,
+      int @Nullable [] nameOfEvent,
+      @Nullable EventExtras extras) {
     out.unsigned(regions.size());
     for (String region : regions) {
       int rank = list.index().rankOf(region);
@@ -54,7 +61,7 @@ final class EventEncoder {
       writeLatencies();
       writeRegions(regions.size());
       writeFlags();
-      writeMerchants(text, merchants);
+      writeMerchants(text, names, nameOfEvent);
       if (extras != null && labelled) {
         writeLabels(extras);
       }
@@ -124,52 +131,73 @@ final class EventEncoder {
     SparseColumn.write(events.spare, flagged, events.flaggedCount, CodedEvents.FLAG_BITS, out);
   }
 
-  private void writeMerchants(byte[] text, int[] merchants) {
+  private void writeMerchants(byte[] text, int[] names, int @Nullable [] nameOfEvent) {
+    int count = nameOfEvent == null ? size : names.length;
     int[] hashes = events.hashes;
     int[] numbers = events.numbers;
-    for (int i = 0; i < size; i++) {
-      hashes[i] = NameBytes.hashOf(text, Slice.offset(merchants[i]), Slice.length(merchants[i]));
+    for (int i = 0; i < count; i++) {
+      hashes[i] = NameBytes.hashOf(text, Slice.offset(names[i]), Slice.length(names[i]));
     }
     if (list.merchantCount() == 0) {
-      Arrays.fill(numbers, 0, size, -1);
+      Arrays.fill(numbers, 0, count, -1);
     } else {
-      list.index().findAll(text, merchants, hashes, size, numbers);
+      list.index().findAll(text, names, hashes, count, numbers, events.places);
     }
-    findRepeats(text, merchants);
+    findRepeats(text, names, count);
+    if (nameOfEvent != null) {
+      spreadOverEvents(nameOfEvent, count);
+    }
     int[] own = hashes;
     int ownCount = writeNumbers(own);
     for (int i = 0; i < ownCount; i++) {
-      own[i] = merchants[own[i]];
+      own[i] = names[nameOfEvent == null ? own[i] : nameOfEvent[own[i]]];
     }
     SpeltNames.write(text, own, ownCount, events.spare, out);
   }
 
-  /** Gives each event without a rank the complement of the first event that has its merchant. */
-  private void findRepeats(byte[] text, int[] merchants) {
+  /** Turns what has been found for so many names into what {@link #writeNumbers} needs. */
+  private void spreadOverEvents(int[] nameOfEvent, int count) {
+    int[] numbers = events.numbers;
+    int[] firstEvents = events.places;
+    int[] byName = events.hashes;
+    for (int i = size - 1; i >= 0; i--) {
+      firstEvents[nameOfEvent[i]] = i;
+    }
+    for (int i = 0; i < count; i++) {
+      int unlisted = numbers[i] >> 31;
+      byName[i] = (~firstEvents[~numbers[i] & unlisted] & unlisted) | (numbers[i] & ~unlisted);
+    }
+    for (int i = 0; i < size; i++) {
+      numbers[i] = byName[nameOfEvent[i]];
+    }
+  }
+
+  /** Gives each name without a rank the complement of the index of the first that equals it. */
+  private void findRepeats(byte[] text, int[] names, int nameCount) {
     int[] hashes = events.hashes;
     int[] numbers = events.numbers;
-    long[] unlisted = events.spare;
+    int[] unlisted = events.places;
     int count = 0;
-    for (int i = 0; i < size; i++) {
+    for (int i = 0; i < nameCount; i++) {
       unlisted[count] = i;
       count += numbers[i] >>> 31;
     }
-    // Each holds 1 + an event, or 0.
+    // Each holds 1 + a name's index, or 0.
     char[] slots = events.slots(4 << Bits.widthOf(count));
     int mask = (4 << Bits.widthOf(count)) - 1;
     for (int j = 0; j < count; j++) {
-      int event = (int) unlisted[j];
-      int slot = hashes[event] & mask;
+      int name = unlisted[j];
+      int slot = hashes[name] & mask;
       int first = slots[slot] - 1;
       while (first >= 0
-          && !(hashes[first] == hashes[event]
-              && NameBytes.areEqual(text, merchants[first], text, merchants[event]))) {
+          && !(hashes[first] == hashes[name]
+              && NameBytes.areEqual(text, names[first], text, names[name]))) {
         slot = (slot + 1) & mask;
         first = slots[slot] - 1;
       }
-      first = first < 0 ? event : first;
+      first = first < 0 ? name : first;
       slots[slot] = (char) (first + 1);
-      numbers[event] = ~first;
+      numbers[name] = ~first;
     }
   }
 

@@ -57,6 +57,14 @@ final class ListedMerchants {
     return (int) Bits.get(bytes, placesAt, width, event);
   }
 
+  int[] places(int size) {
+    int[] places = new int[size];
+    for (int i = 0; i < size; i++) {
+      places[i] = placeOf(i);
+    }
+    return places;
+  }
+
   /** Each event's name. */
   int[] byEvent(int size) {
     int[] merchants = new int[size];

@@ -53,20 +53,28 @@ final class NameBytes {
   }
 
   static boolean areEqual(byte[] bytes, int name, byte[] otherBytes, int other) {
-    return areEqual(bytes, Slice.offset(name), Slice.length(name), otherBytes, other);
+    return differenceOf(bytes, name, otherBytes, other) == 0;
   }
 
-  static boolean areEqual(byte[] bytes, int from, int length, byte[] otherBytes, int other) {
+  /** Zero only if the names are equal. For usual ones, nothing branches on whether they are. */
+  static long differenceOf(byte[] bytes, int name, byte[] otherBytes, int other) {
+    return differenceOf(bytes, Slice.offset(name), Slice.length(name), otherBytes, other);
+  }
+
+  static long differenceOf(byte[] bytes, int from, int length, byte[] otherBytes, int other) {
     int otherFrom = Slice.offset(other);
-    if (length != Slice.length(other) || length < Long.BYTES || length > Words.USUAL_NAME_BYTES) {
-      return Arrays.equals(
-          bytes, from, from + length, otherBytes, otherFrom, otherFrom + Slice.length(other));
-    }
+    int otherLength = Slice.length(other);
     int last = length - Long.BYTES;
-    int middle = last >>> 1;
-    return ((Words.get(bytes, from) ^ Words.get(otherBytes, otherFrom))
-            | (Words.get(bytes, from + middle) ^ Words.get(otherBytes, otherFrom + middle))
-            | (Words.get(bytes, from + last) ^ Words.get(otherBytes, otherFrom + last)))
-        == 0;
+    int otherLast = otherLength - Long.BYTES;
+    if ((last | otherLast | (Words.USUAL_NAME_BYTES - length)) < 0) {
+      return Arrays.mismatch(
+              bytes, from, from + length, otherBytes, otherFrom, otherFrom + otherLength)
+          + 1L;
+    }
+    return (length ^ otherLength)
+        | (Words.get(bytes, from) ^ Words.get(otherBytes, otherFrom))
+        | (Words.get(bytes, from + (last >>> 1))
+            ^ Words.get(otherBytes, otherFrom + (otherLast >>> 1)))
+        | (Words.get(bytes, from + last) ^ Words.get(otherBytes, otherFrom + otherLast));
   }
 }

@@ -59,7 +59,7 @@ final class NameIndex {
       int rank = (entry & RANK_MASK) - 1;
       if (entry == 0
           || ((entry ^ hash) >>> RANK_BITS == 0
-              && NameBytes.areEqual(bytes, offset, length, text, names[rank]))) {
+              && NameBytes.differenceOf(bytes, offset, length, text, names[rank]) == 0)) {
         return rank;
       }
     }
@@ -67,17 +67,28 @@ final class NameIndex {
 
   /**
    * Gives each merchant's rank, or -1. A search waits for three reads of memory in turn, so all
-   * searches take each step together, and their cache misses overlap.
+   * searches take each step together, without a branch on its outcome, and their cache misses
+   * overlap. The few that the first slot does not settle are then made one by one.
+   *
+   * @param spare working memory for as many
    */
-  void findAll(byte[] bytes, int[] merchants, int[] hashes, int size, int[] ranks) {
+  void findAll(byte[] bytes, int[] merchants, int[] hashes, int count, int[] ranks, int[] spare) {
     int mask = slots.length - 1;
-    for (int i = 0; i < size; i++) {
-      ranks[i] = slots[hashes[i] & mask];
+    for (int i = 0; i < count; i++) {
+      ranks[i] = (slots[hashes[i] & mask] & RANK_MASK) - 1;
     }
-    for (int i = 0; i < size; i++) {
-      int name = merchants[i];
-      ranks[i] =
-          ranks[i] == 0 ? -1 : rankOf(bytes, Slice.offset(name), Slice.length(name), hashes[i]);
+    for (int i = 0; i < count; i++) {
+      spare[i] = names[ranks[i] & ~(ranks[i] >> 31)];
+    }
+    int unsettled = 0;
+    for (int i = 0; i < count; i++) {
+      long difference = NameBytes.differenceOf(bytes, merchants[i], text, spare[i]);
+      spare[unsettled] = i;
+      unsettled += (int) ((difference | -difference) >>> 63) & ~(ranks[i] >> 31);
+    }
+    for (int j = 0; j < unsettled; j++) {
+      int i = spare[j];
+      ranks[i] = rankOf(bytes, Slice.offset(merchants[i]), Slice.length(merchants[i]), hashes[i]);
     }
   }
 }

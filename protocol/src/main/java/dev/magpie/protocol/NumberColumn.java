@@ -31,6 +31,33 @@ final class NumberColumn {
   private static final long LOW_HALVES = 0x0F0F_0F0F_0F0F_0F0FL;
   private static final long BYTE_ONES = 0x0101_0101_0101_0101L;
 
+  private static final long HALF_ONES = 0x0000_0001_0000_0001L;
+
+  // For each byte of two classes. A long has the first event in its low half.
+  private static final int[] WIDTHS = new int[256];
+  // A factor that moves the second event's extra bits to the high half.
+  private static final long[] SECOND_LIFTS = new long[256];
+  private static final long[] MASKS = new long[256];
+  private static final long[] FIRSTS = new long[256];
+  private static final long[] SINGLE_MASKS = new long[256];
+  // In both halves.
+  private static final long[] SINGLE_COUNTS = new long[256];
+
+  static {
+    for (int classes = 0; classes < 256; classes++) {
+      int one = classes & SINGLE_CLASS;
+      int other = classes >>> CLASS_BITS;
+      long oneIsSingle = one == SINGLE_CLASS ? 1 : 0;
+      long otherIsSingle = other == SINGLE_CLASS ? 1 : 0;
+      WIDTHS[classes] = widthOf(one) + widthOf(other);
+      SECOND_LIFTS[classes] = 1L << (Integer.SIZE - widthOf(one));
+      MASKS[classes] = Bits.maskOf(widthOf(one)) | Bits.maskOf(widthOf(other)) << Integer.SIZE;
+      FIRSTS[classes] = MASKS[classes] + ((oneIsSingle & otherIsSingle) << Integer.SIZE);
+      SINGLE_MASKS[classes] = (oneIsSingle | otherIsSingle << Integer.SIZE) * 0xFFFF_FFFFL;
+      SINGLE_COUNTS[classes] = (oneIsSingle + otherIsSingle) * HALF_ONES;
+    }
+  }
+
   private final byte[] bytes;
   private final int size;
   private final int repeated;
@@ -154,26 +181,30 @@ final class NumberColumn {
     }
   }
 
-  /** Classes are as good as random, so nothing branches on them. One word has four's extra bits. */
+  /**
+   * Classes are as good as random, so nothing branches on them. One word has the extra bits of four
+   * events, and two events are worked out together, in the halves of a long.
+   */
   private void readNumbers(int[] to, int firstSingle) {
     byte[] in = bytes;
-    int end = size;
     int extraFrom = extraAt;
-    int classesFrom = classesAt;
-    int single = firstSingle;
-    for (int i = 0, bit = 0; i < end; i += 4) {
-      int classes = (int) Words.get(in, classesFrom + (i >>> 1));
+    long single = (firstSingle & 0xFFFF_FFFFL) * HALF_ONES;
+    for (int i = 0, end = size, at = classesAt, bit = 0; i < end; i += 4, at += 2) {
       long extra = Words.get(in, extraFrom + (bit >>> 3)) >>> (bit & 7);
-      for (int j = 0; j < 4; j++, classes >>>= CLASS_BITS) {
-        int numberClass = classes & SINGLE_CLASS;
-        int isSingle = (SINGLE_CLASS - 1 - numberClass) >> 31;
-        int width = numberClass & ~isSingle;
-        int first = (1 << width) - 1;
-        to[i + j] = first + ((int) extra & first) + (single & isSingle);
-        single -= isSingle;
-        extra >>>= width;
-        bit += width;
-      }
+      int first = in[at] & 0xFF;
+      int second = in[at + 1] & 0xFF;
+      readPair(first, extra, single, to, i);
+      single += SINGLE_COUNTS[first];
+      readPair(second, extra >>> WIDTHS[first], single, to, i + 2);
+      single += SINGLE_COUNTS[second];
+      bit += WIDTHS[first] + WIDTHS[second];
     }
+  }
+
+  private static void readPair(int classes, long extra, long single, int[] to, int event) {
+    long halves = (extra & 0xFFFF) | extra * SECOND_LIFTS[classes] & ~0xFFFF_FFFFL;
+    long numbers = (halves & MASKS[classes]) + FIRSTS[classes] + (single & SINGLE_MASKS[classes]);
+    to[event] = (int) numbers;
+    to[event + 1] = (int) (numbers >>> Integer.SIZE);
   }
 }

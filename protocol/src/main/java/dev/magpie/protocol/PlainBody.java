@@ -208,7 +208,7 @@ final class PlainBody implements BatchBody {
   @Override
   public void encode(NameList list, ByteSink out) {
     new EventEncoder(EventArrays.of(numbers, size), size, list, out)
-        .write(regions, bytes, merchantsByEvent(), null);
+        .write(regions, bytes, merchants, listed == null ? null : listed.places(size), null);
   }
 
   @Override

@@ -15,7 +15,17 @@ final class RiceColumn {
   static final RiceColumn EMPTY = new RiceColumn(new ByteSource(new byte[0]), 0, 0);
 
   /** What reading into ints may write beyond the last number. */
-  static final int SLACK = 64;
+  static final int SLACK = Long.BYTES;
+
+  // For each byte of a unary part, a byte for each of its ones: how many zeros come just before it.
+  private static final long[] RUNS = new long[256];
+
+  static {
+    for (int unary = 1; unary < RUNS.length; unary++) {
+      int zeros = Integer.numberOfTrailingZeros(unary);
+      RUNS[unary] = RUNS[unary >>> (zeros + 1)] << Byte.SIZE | zeros;
+    }
+  }
 
   private final byte[] bytes;
   private final int count;
@@ -49,34 +59,49 @@ final class RiceColumn {
     if (count == 0) {
       return;
     }
-    // The whole sum may not fit a long.
-    long lowSum = 0;
-    long highSum = 0;
-    for (int i = 0; i < count; i++) {
-      lowSum += (values[i] - base) & 0xFFFF_FFFFL;
-      highSum += (values[i] - base) >>> Integer.SIZE;
-    }
-    long rest = ((highSum % count) << Integer.SIZE) + lowSum;
-    long mean = ((highSum / count) << Integer.SIZE) + rest / count;
-    int k = Bits.widthOf(mean | 1) - 1;
+    int k = Bits.widthOf(meanOf(values, count, base) | 1) - 1;
     long unaryBits = count;
     for (int i = 0; i < count; i++) {
       unaryBits += (values[i] - base) >>> k;
     }
     int length = (int) (unaryBits + 7) >>> 3;
     out.unsigned(k).unsigned(length).column(values, count, base, k);
-    writeUnary(values, count, base, k, out.zeros(length), out.size() - length);
+    writeUnary(values, count, base, k, out.room(length), out.size());
+    out.resize(out.size() + length);
+  }
+
+  private static long meanOf(long[] values, int count, long base) {
+    long sum = 0;
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      sum += values[i] - base;
+      bits |= values[i] - base;
+    }
+    if (bits >>> Integer.SIZE == 0) {
+      return sum / count;
+    }
+    // The sum may not fit a long.
+    long whole = 0;
+    long rest = 0;
+    for (int i = 0; i < count; i++) {
+      whole += (values[i] - base) / count;
+      rest += (values[i] - base) % count;
+    }
+    return whole + rest / count;
   }
 
   private static void writeUnary(long[] values, int count, long base, int k, byte[] to, int at) {
+    int place = at;
     long word = 0;
-    for (int i = 0, bit = -1, current = 0; i < count; i++) {
-      bit += (int) ((values[i] - base) >>> k) + 1;
-      // It begins a new word without a branch, which would often be mispredicted.
-      word = (word & ~((current - (bit >>> 6)) >> 31)) | (1L << bit);
-      current = bit >>> 6;
-      Words.set(to, at + Long.BYTES * current, word);
+    for (int i = 0, used = 0; i < count; i++) {
+      for (used += (int) ((values[i] - base) >>> k); used >= Long.SIZE; used -= Long.SIZE) {
+        Words.set(to, place, word);
+        place += Long.BYTES;
+        word = 0;
+      }
+      word |= 1L << used++;
     }
+    Words.set(to, place, word);
   }
 
   private int countOnes(int from, int bits) {
@@ -130,23 +155,57 @@ final class RiceColumn {
     return true;
   }
 
-  /** Gives the base plus each number, all of which must fit. */
-  void read(int base, int[] to) {
-    byte[] in = bytes;
-    int size = count;
-    int width = k;
-    int low = lowAt;
-    int mask = (int) Bits.maskOf(width);
-    for (int i = 0, at = unaryAt, next = 0, bit = 0; i < size; at += Long.BYTES) {
-      long word = Words.get(in, at);
-      for (int end = Math.min(size, i + Long.bitCount(word)); i < end; i++, bit += width) {
+  /**
+   * Gives the base plus each number, all of which must fit.
+   *
+   * @param highs working memory. It needs {@link #SLACK}, as the other array does
+   */
+  void read(int base, int[] to, byte[] highs) {
+    if (k <= Bits.MAX_WIDTH / 3 && readHighs(highs)) {
+      joinParts(base, highs, to);
+      return;
+    }
+    int mask = (int) Bits.maskOf(k);
+    for (int i = 0, at = unaryAt, next = 0; i < count; at += Long.BYTES, next -= Long.SIZE) {
+      for (long word = Words.get(bytes, at); word != 0 && i < count; word &= word - 1, i++) {
         int one = Long.numberOfTrailingZeros(word);
-        word &= word - 1;
-        int lowBits = (int) (Words.get(in, low + (bit >>> 3)) >>> (bit & 7)) & mask;
-        to[i] = base + ((one - next) << width | lowBits);
+        int lowBits = (int) (Words.get(bytes, lowAt + (i * k >>> 3)) >>> (i * k & 7)) & mask;
+        to[i] = base + ((one - next) << k | lowBits);
         next = one + 1;
       }
-      next -= Long.SIZE;
+    }
+  }
+
+  /** Takes the unary part apart a byte at a time. Returns whether each number fits a byte. */
+  private boolean readHighs(byte[] highs) {
+    byte[] in = bytes;
+    int zeros = 0;
+    int allZeros = 0;
+    for (int at = unaryAt, end = at + ((highSum + count + 7) >>> 3), i = 0; at < end; at++) {
+      int unary = in[at] & 0xFF;
+      Words.set(highs, i, RUNS[unary] + zeros);
+      i += Integer.bitCount(unary);
+      zeros = (zeros & ((unary - 1) >> 31)) + Integer.numberOfLeadingZeros(unary) - 24;
+      allZeros |= zeros;
+    }
+    return allZeros < 128;
+  }
+
+  /** One word has the low bits of three numbers. */
+  private void joinParts(int base, byte[] highs, int[] to) {
+    // The JIT would read a field again after each store.
+    byte[] in = bytes;
+    int width = k;
+    int low = lowAt;
+    int unit = 1 << width;
+    int mask = unit - 1;
+    for (int i = 0, size = count, bit = 0; i < size; i += 3, bit += 3 * width) {
+      long word = Words.get(in, low + (bit >>> 3)) >>> (bit & 7);
+      to[i] = base + unit * (highs[i] & 0xFF) + ((int) word & mask);
+      word >>>= width;
+      to[i + 1] = base + unit * (highs[i + 1] & 0xFF) + ((int) word & mask);
+      word >>>= width;
+      to[i + 2] = base + unit * (highs[i + 2] & 0xFF) + ((int) word & mask);
     }
   }
 

@@ -29,7 +29,8 @@ final class SparseColumn {
       throw ByteSource.malformed("a column names an event beyond the last");
     }
     int spare = 0;
-    for (int i = 0; i < count; i++) {
+    boolean allAreValid = leastValue == 0 && mostValue == Bits.maskOf(width);
+    for (int i = 0; !allAreValid && i < count; i++) {
       int value = valueAt(i);
       spare |= (value - leastValue) | (mostValue - value);
     }
@@ -56,9 +57,9 @@ final class SparseColumn {
     return (int) ((Words.get(bytes, valuesAt + (bit >>> 3)) >>> (bit & 7)) & Bits.maskOf(width));
   }
 
-  /** The events need {@link RiceColumn#SLACK}. */
-  void read(int[] events, int[] values) {
-    gaps.read(1, events);
+  /** The events and the working memory need {@link RiceColumn#SLACK}. */
+  void read(int[] events, int[] values, byte[] spare) {
+    gaps.read(1, events, spare);
     for (int i = 0, event = -1; i < count(); i++) {
       event += events[i];
       events[i] = event;
