@@ -81,6 +81,25 @@ public final class Bits {
     return found;
   }
 
+  /** Reads so many numbers of a column into the array, from this place on. */
+  static void unpack(byte[] bytes, int at, int width, int count, long[] to, int from) {
+    long mask = maskOf(width);
+    int i = from;
+    int bit = Byte.SIZE * at;
+    // Narrow numbers come four from one word.
+    for (int end = 4 * width <= MAX_WIDTH ? from + count - 3 : 0; i < end; i += 4) {
+      long word = from(bytes, bit);
+      to[i] = word & mask;
+      to[i + 1] = (word >>>= width) & mask;
+      to[i + 2] = (word >>>= width) & mask;
+      to[i + 3] = (word >>> width) & mask;
+      bit += 4 * width;
+    }
+    for (; i < from + count; i++, bit += width) {
+      to[i] = from(bytes, bit) & mask;
+    }
+  }
+
   public static long get(byte[] bytes, int at, int width, int index) {
     return from(bytes, Byte.SIZE * at + index * width) & maskOf(width);
   }

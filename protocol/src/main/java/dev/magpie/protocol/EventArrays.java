@@ -104,9 +104,7 @@ final class EventArrays {
     EventArrays arrays = withRoomFor(size);
     numbers.readTimes(arrays.timesMs, 0);
     numbers.readLatencies(arrays.latenciesUs, 0);
-    for (int i = 0; i < size; i++) {
-      arrays.regions[i] = numbers.regionIndex(i);
-    }
+    numbers.readRegionIndexes(arrays.regions);
     arrays.flaggedCount = numbers.flaggedCount();
     for (int i = 0; i < arrays.flaggedCount; i++) {
       arrays.flagged[i] = numbers.flagged(i);

@@ -43,7 +43,7 @@ final class EventEncoder {
       List<String> regions,
       byte[] text,
       int[] names,
-      int @Nullable [] nameOfEvent,
+      long @Nullable [] nameOfEvent,
       @Nullable EventExtras extras) {
     out.unsigned(regions.size());
     for (String region : regions) {
@@ -131,7 +131,7 @@ final class EventEncoder {
     SparseColumn.write(events.spare, flagged, events.flaggedCount, CodedEvents.FLAG_BITS, out);
   }
 
-  private void writeMerchants(byte[] text, int[] names, int @Nullable [] nameOfEvent) {
+  private void writeMerchants(byte[] text, int[] names, long @Nullable [] nameOfEvent) {
     int count = nameOfEvent == null ? size : names.length;
     int[] hashes = events.hashes;
     int[] numbers = events.numbers;
@@ -150,25 +150,25 @@ final class EventEncoder {
     int[] own = hashes;
     int ownCount = writeNumbers(own);
     for (int i = 0; i < ownCount; i++) {
-      own[i] = names[nameOfEvent == null ? own[i] : nameOfEvent[own[i]]];
+      own[i] = names[nameOfEvent == null ? own[i] : (int) nameOfEvent[own[i]]];
     }
     SpeltNames.write(text, own, ownCount, events.spare, out);
   }
 
   /** Turns what has been found for so many names into what {@link #writeNumbers} needs. */
-  private void spreadOverEvents(int[] nameOfEvent, int count) {
+  private void spreadOverEvents(long[] nameOfEvent, int count) {
     int[] numbers = events.numbers;
     int[] firstEvents = events.places;
     int[] byName = events.hashes;
     for (int i = size - 1; i >= 0; i--) {
-      firstEvents[nameOfEvent[i]] = i;
+      firstEvents[(int) nameOfEvent[i]] = i;
     }
     for (int i = 0; i < count; i++) {
       int unlisted = numbers[i] >> 31;
       byName[i] = (~firstEvents[~numbers[i] & unlisted] & unlisted) | (numbers[i] & ~unlisted);
     }
     for (int i = 0; i < size; i++) {
-      numbers[i] = byName[nameOfEvent[i]];
+      numbers[i] = byName[(int) nameOfEvent[i]];
     }
   }
 

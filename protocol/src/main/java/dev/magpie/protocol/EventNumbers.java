@@ -135,11 +135,16 @@ public final class EventNumbers {
   }
 
   public void readTimes(long[] timesMs, int at) {
+    Bits.unpack(bytes, stepsAt, stepWidth, size, timesMs, at);
     long timeMs = firstMs;
-    for (int i = 0; i < size; i++) {
-      timeMs += stepMs(i);
-      timesMs[at + i] = timeMs;
+    for (int i = at, end = at + size; i < end; i++) {
+      timeMs += leastStep + timesMs[i];
+      timesMs[i] = timeMs;
     }
+  }
+
+  void readRegionIndexes(long[] regions) {
+    Bits.unpack(bytes, regionsAt, regionWidth, size, regions, 0);
   }
 
   /** Lists the events that took at least so long, which is positive, and counts them. */
@@ -148,9 +153,7 @@ public final class EventNumbers {
   }
 
   public void readLatencies(long[] latenciesUs, int at) {
-    for (int i = 0; i < size; i++) {
-      latenciesUs[at + i] = latencyUs(i);
-    }
+    Bits.unpack(bytes, latenciesAt, latencyWidth, size, latenciesUs, at);
   }
 
   /**

@@ -57,11 +57,9 @@ final class ListedMerchants {
     return (int) Bits.get(bytes, placesAt, width, event);
   }
 
-  int[] places(int size) {
-    int[] places = new int[size];
-    for (int i = 0; i < size; i++) {
-      places[i] = placeOf(i);
-    }
+  long[] places(int size) {
+    long[] places = new long[size];
+    Bits.unpack(bytes, placesAt, width, size, places, 0);
     return places;
   }
 
