@@ -18,7 +18,10 @@ class FramesTest {
         List.of(
             new Reply.Greeting(10_000, List.of("http://a:1", "http://b:2"), 0, "a-cluster", 0),
             new Reply.Greeting(10_000, List.of(), 1_799_000_000_000L, "a-cluster", 300),
+            new Reply.Greeting(10_000, List.of(), 0, "a-cluster", 0, Batch.CODED_FORM),
             new Reply.Saved(7, RECEIPT, "http://b:2"),
+            new Reply.Saved(7, RECEIPT, null, 0, 2000, List.of()),
+            new Reply.Saved(7, RECEIPT, null, 5, 0, List.of(new ListPiece(-1, 1, 2, new byte[9]))),
             new Reply.Saved(0, new Receipt(1, List.of()), null))) {
       assertThat(Reply.parse(reply.toBytes())).isEqualTo(reply);
     }
