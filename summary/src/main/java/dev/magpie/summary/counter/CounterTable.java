@@ -39,7 +39,7 @@ public final class CounterTable {
   private long[] missed = {};
   private long total;
   // Keys that are counted elsewhere. Summaries have them as entries that follow the store's.
-  private PinnedKeys pinned = PinnedKeys.NONE;
+  private PinnedColumn pinned = PinnedColumn.NONE;
   // For a key that comes by itself.
   private long[] packed = {};
 
@@ -85,7 +85,7 @@ public final class CounterTable {
    * their places are fetched first.
    */
   void addAll(long[] words, int used) {
-    fetched = used > size() / 2 ? store.sweep() + floors.sweep() : fetchEach(words, used);
+    fetched = used > size() / 2 ? store.sweep() + floors.sweep() + pinned.sweep() : fetchEach(words, used);
     for (int at = 0; at < used; at = KeyWords.after(words, at)) {
       add(words, at);
     }
@@ -102,8 +102,11 @@ public final class CounterTable {
 
   private void add(long[] words, int at) {
     int events = (int) (words[at] >>> KeyWords.LENGTH_BITS);
-    total += events;
     int hash = KeyHash.SECRET.of(words, at);
+    if (pinned.take(words, at, hash, events)) {
+      return;
+    }
+    total += events;
     if (store.increment(words, at, hash, events)) {
       return;
     }
@@ -130,15 +133,17 @@ public final class CounterTable {
     void take(int rank, long lower, long upper);
   }
 
-  /** Drops the list's keys and their counted events. The caller must add none of them again. */
-  void giveUp(KeyList keys, Heir heir) {
+  /** Drops the list's keys and their counted events. They must be pinned before one comes again. */
+  void giveUp(KeyList.Index keys, Heir heir) {
+    long[] words = new long[KeyWords.MAX_WORDS];
     int leaving = 0;
     for (int entry = 0; entry < store.size(); entry++) {
       int hash = store.hash(entry, KeyHash.SECRET);
       if (keys.mayHave(hash)) {
         byte[] key = store.key(entry);
-        int rank = keys.rankOf(hash, key, 0, key.length);
-        if (rank != KeyList.ABSENT) {
+        KeyWords.pack(key, 0, key.length, 1, words, 0);
+        int rank = keys.rankOf(words, 0, hash);
+        if (rank >= 0) {
           heir.take(rank, lower(entry), store.count(entry));
           total -= lower(entry);
           store.setCount(entry, 0);
@@ -152,7 +157,7 @@ public final class CounterTable {
   }
 
   /** In place of any before. No interval of theirs may be wider than this table's floor. */
-  void listAlso(PinnedKeys keys) {
+  void pin(PinnedColumn keys) {
     pinned = keys;
   }
 
@@ -311,7 +316,8 @@ public final class CounterTable {
     }
     long[] words = new long[KeyWords.MAX_WORDS];
     KeyWords.pack(key, offset, length, 1, words, 0);
-    boolean known = store.increment(words, 0, KeyHash.SECRET.of(words, 0), 0);
+    int hash = KeyHash.SECRET.of(words, 0);
+    boolean known = store.find(words, 0, hash) >= 0 || pinned.take(words, 0, hash, 0);
     return known ? 0 : 64 + 2 * Long.BYTES * KeyWords.tailWords(length);
   }
 

@@ -7,6 +7,8 @@ import java.util.Arrays;
  * which use one list share that work.
  */
 public final class KeyList {
+  public static final int MAX_SIZE = Character.MAX_VALUE;
+
   /** Distinct keys of 1 to 128 bytes, which never change. */
   public interface Keys {
     int size();
@@ -18,9 +20,6 @@ public final class KeyList {
 
     int lengthOf(int rank);
 
-    /** Negative if the key is not listed. */
-    int rankOf(byte[] key, int offset, int length);
-
     long heapBytes();
   }
 
@@ -29,31 +28,85 @@ public final class KeyList {
     int columnOf(byte[] key, int offset, int length);
   }
 
-  static final int ABSENT = -1;
+  /** The keys of one column, small enough to be in the cache while its table takes a queue. */
+  static final class Index {
+    /** So fifteen of sixteen absent keys are known for that by one bit. */
+    private static final int FILTER_BITS_PER_KEY = 16;
 
-  /** So fifteen of sixteen absent keys are known for that by one bit. */
-  private static final int FILTER_BITS_PER_KEY = 16;
+    // Its counts are the ranks.
+    private final KeyStore store;
+    private final long[] filter;
+
+    private Index(int size, int tailWords) {
+      store = new KeyStore(size, tailWords);
+      filter = new long[Integer.highestOneBit(3 * size * FILTER_BITS_PER_KEY / 2 / Long.SIZE | 1)];
+    }
+
+    private void add(long[] key, int rank) {
+      int hash = KeyHash.SECRET.of(key, 0);
+      store.append(key, 0, hash, rank);
+      filter[wordOf(hash)] |= 1L << hash;
+    }
+
+    /** False only if no key has this {@link KeyHash#SECRET} hash. */
+    boolean mayHave(int hash) {
+      return (filter[wordOf(hash)] >>> hash & 1) != 0;
+    }
+
+    /** Of a packed key with this {@link KeyHash#SECRET} hash. Negative if it is not listed. */
+    int rankOf(long[] key, int at, int hash) {
+      int entry = mayHave(hash) ? store.find(key, at, hash) : -1;
+      return entry < 0 ? entry : (int) store.count(entry);
+    }
+
+    /** Reads a word of each cache line that the search for an absent key may need. */
+    long sweep() {
+      long sum = store.sweepIndex();
+      for (int i = 0; i < filter.length; i += KeyStore.CACHE_LINE_BYTES / Long.BYTES) {
+        sum += filter[i];
+      }
+      return sum;
+    }
+
+    private long heapBytes() {
+      return 200 + store.memoryBytes() + (long) Long.BYTES * filter.length;
+    }
+
+    private int wordOf(int hash) {
+      return hash >>> 6 & (filter.length - 1);
+    }
+  }
 
   private final Keys keys;
-  private final int columns;
   private final char[] columnOf;
-  private final long[] filter;
+  private final Index[] indexes;
 
   public KeyList(Keys keys, int columns, Placement placement) {
+    if (keys.size() > MAX_SIZE) {
+      throw new IllegalArgumentException("a list cannot have " + keys.size() + " keys");
+    }
     this.keys = keys;
-    this.columns = columns;
     columnOf = new char[keys.size()];
-    filter = new long[Integer.highestOneBit(2 * keys.size() * FILTER_BITS_PER_KEY / Long.SIZE | 1)];
-    for (int rank = 0; rank < columnOf.length; rank++) {
-      columnOf[rank] = (char) placement.columnOf(bytes(), offsetOf(rank), lengthOf(rank));
-      int hash = hashOf(rank, KeyHash.SECRET);
-      filter[wordOf(hash)] |= 1L << hash;
+    int[] sizes = new int[columns];
+    int[] tailWords = new int[columns];
+    for (int rank = 0; rank < size(); rank++) {
+      int column = placement.columnOf(bytes(), offsetOf(rank), lengthOf(rank));
+      columnOf[rank] = (char) column;
+      sizes[column]++;
+      tailWords[column] += KeyWords.tailWords(lengthOf(rank));
+    }
+    indexes = new Index[columns];
+    Arrays.setAll(indexes, column -> new Index(sizes[column], tailWords[column]));
+    long[] key = new long[KeyWords.MAX_WORDS];
+    for (int rank = 0; rank < size(); rank++) {
+      pack(rank, key);
+      indexes[columnOf[rank]].add(key, rank);
     }
   }
 
   /** Among how many its keys were placed. */
   public int columns() {
-    return columns;
+    return indexes.length;
   }
 
   int size() {
@@ -76,32 +129,22 @@ public final class KeyList {
     return columnOf[rank];
   }
 
+  Index indexOf(int column) {
+    return indexes[column];
+  }
+
   byte[] keyOf(int rank) {
     return Arrays.copyOfRange(bytes(), offsetOf(rank), offsetOf(rank) + lengthOf(rank));
   }
 
-  int hashOf(int rank, KeyHash function) {
-    return function.of(bytes(), offsetOf(rank), lengthOf(rank));
-  }
-
-  /** False only if no key has this {@link KeyHash#SECRET} hash. */
-  boolean mayHave(int hash) {
-    return (filter[wordOf(hash)] >>> hash & 1) != 0;
-  }
-
-  /** Or {@link #ABSENT}. The hash is the key's {@link KeyHash#SECRET} one. */
-  int rankOf(int hash, byte[] key, int offset, int length) {
-    return mayHave(hash) ? Math.max(ABSENT, keys.rankOf(key, offset, length)) : ABSENT;
+  void pack(int rank, long[] words) {
+    KeyWords.pack(bytes(), offsetOf(rank), lengthOf(rank), 1, words, 0);
   }
 
   long heapBytes() {
     return 100
         + keys.heapBytes()
         + (long) Character.BYTES * size()
-        + (long) Long.BYTES * filter.length;
-  }
-
-  private int wordOf(int hash) {
-    return hash >>> 6 & (filter.length - 1);
+        + Arrays.stream(indexes).mapToLong(Index::heapBytes).sum();
   }
 }

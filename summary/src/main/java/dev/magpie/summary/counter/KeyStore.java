@@ -45,23 +45,36 @@ final class KeyStore {
    * @return whether it is
    */
   boolean increment(long[] key, int from, int hash, long events) {
+    int entry = find(key, from, hash);
+    if (entry >= 0) {
+      entries[entry * STRIDE] += events << LENGTH_BITS;
+    }
+    return entry >= 0;
+  }
+
+  /** The entry of a packed key with this {@link KeyHash#SECRET} hash, or -1. */
+  int find(long[] key, int from, int hash) {
     int mask = index.length - 1;
     for (int probe = hash, slot; (slot = index[probe & mask]) != 0; probe++) {
       int entry = (slot & ENTRY_MASK) - 1;
       if (((slot ^ hash) & ~ENTRY_MASK) == 0 && holds(entry, key, from)) {
-        entries[entry * STRIDE] += events << LENGTH_BITS;
-        return true;
+        return entry;
       }
     }
-    return false;
+    return -1;
   }
 
   /** Reads a word of each cache line in use. */
   long sweep() {
-    long sum = 0;
+    long sum = sweepIndex();
     for (int i = 0; i < size * STRIDE; i += CACHE_LINE_BYTES / Long.BYTES) {
       sum += entries[i];
     }
+    return sum;
+  }
+
+  long sweepIndex() {
+    long sum = 0;
     for (int i = 0; i < index.length; i += CACHE_LINE_BYTES / Integer.BYTES) {
       sum += index[i];
     }

@@ -17,6 +17,7 @@ public final class RowCounts {
   private final KeyList.Placement placement;
   private final int mostLists;
   private final List<PinnedList> pinned = new ArrayList<>();
+  private PinnedColumn[] columns = {};
   private long pinnedBytes;
 
   /**
@@ -34,20 +35,7 @@ public final class RowCounts {
 
   /** Counts so many events of a key of 1 to 128 bytes. */
   public void add(byte[] key, int offset, int length, int events) {
-    if (!addPinned(key, offset, length, events)) {
-      queues[placement.columnOf(key, offset, length) - firstColumn].add(
-          key, offset, length, events);
-    }
-  }
-
-  private boolean addPinned(byte[] key, int offset, int length, int events) {
-    int hash = pinned.isEmpty() ? 0 : KeyHash.SECRET.of(key, offset, length);
-    for (int i = 0; i < pinned.size(); i++) {
-      if (pinned.get(i).add(hash, key, offset, length, events)) {
-        return true;
-      }
-    }
-    return false;
+    queues[placement.columnOf(key, offset, length) - firstColumn].add(key, offset, length, events);
   }
 
   /**
@@ -55,16 +43,13 @@ public final class RowCounts {
    * counts for nothing.
    */
   public void addListed(KeyList keys, int[] ranks, int size) {
-    long[] counts = countsOf(keys);
-    int beyond = keys.size();
-    if (counts != null) {
-      for (int i = 0; i < size; i++) {
-        counts[Math.min(ranks[i], beyond)]++;
-      }
+    PinnedList list = pin(keys);
+    if (list != null) {
+      list.add(ranks, size);
       return;
     }
     for (int i = 0; i < size; i++) {
-      if (ranks[i] < beyond) {
+      if (ranks[i] < keys.size()) {
         add(keys.bytes(), keys.offsetOf(ranks[i]), keys.lengthOf(ranks[i]), 1);
       }
     }
@@ -72,10 +57,10 @@ public final class RowCounts {
 
   /** Null if too many other lists are pinned. */
   @SuppressWarnings("ReferenceEquality")
-  private long @Nullable [] countsOf(KeyList keys) {
+  private @Nullable PinnedList pin(KeyList keys) {
     for (int i = 0; i < pinned.size(); i++) {
       if (pinned.get(i).keys == keys) {
-        return pinned.get(i).counts;
+        return pinned.get(i);
       }
     }
     if (pinned.size() == mostLists) {
@@ -85,7 +70,12 @@ public final class RowCounts {
     PinnedList list = new PinnedList(keys, pinned, tables);
     pinned.add(list);
     pinnedBytes += list.heapBytes() + list.listedBytes();
-    return list.counts;
+    columns = new PinnedColumn[tables.size()];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = new PinnedColumn(pinned, column);
+      tables.get(column).pin(columns[column]);
+    }
+    return list;
   }
 
   /** Gives the tables the counts that wait for them, and gives up the memory in which they did. */
@@ -98,21 +88,13 @@ public final class RowCounts {
   /** Makes the tables tell of all counts so far, the pinned ones too, until the next one comes. */
   public void settle() {
     release();
-    if (!pinned.isEmpty()) {
-      List<PinnedKeys> byColumn = PinnedKeys.of(pinned, tables.size());
-      for (int column = 0; column < tables.size(); column++) {
-        tables.get(column).listAlso(byColumn.get(column));
-      }
-    }
+    PinnedColumn.settle(pinned, columns);
   }
 
   /** About what one more event of the key would add to the tables' memory. */
   public int likelyBytesFor(byte[] key, int offset, int length) {
-    return addPinned(key, offset, length, 0)
-        ? 0
-        : tables
-            .get(placement.columnOf(key, offset, length) - firstColumn)
-            .likelyBytesFor(key, offset, length);
+    int column = placement.columnOf(key, offset, length);
+    return tables.get(column - firstColumn).likelyBytesFor(key, offset, length);
   }
 
   /** An upper bound on what the pinned lists take, here and in a summary. */

@@ -18,6 +18,8 @@ final class BlindCells {
   /** Latencies have a long tail, so more of the cells lie above the typical value. */
   private static final int BELOW_TYPICAL = 3 << OCTAVE_BITS;
 
+  private static final int PLACES_PER_CACHE_LINE = 32;
+
   static final int HEAP_BYTES = 200 + (2 * Character.BYTES + Integer.BYTES) * COUNT;
 
   private final LatencySettings settings;
@@ -30,6 +32,15 @@ final class BlindCells {
   // No more than the kept values. The last place is for all higher cells.
   private final char[] kept = new char[COUNT + 1];
 
+  private long seen;
+  private long taken;
+  private long seenAtGrant;
+  private long takenAtGrant;
+  private boolean open = true;
+
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
+  private int fetched;
+
   /** Lies around these unsigned kept values, but above the least, so the minimum stays exact. */
   BlindCells(LatencySettings settings, int[] values, int size) {
     this.settings = settings;
@@ -41,25 +52,48 @@ final class BlindCells {
       sum += cell;
     }
     firstCell = Math.max(lowest + 1, (int) (sum / size) - BELOW_TYPICAL);
+    noteKept(values, 0, size);
+    seen = size;
+    grant();
   }
 
-  /** Whether it has counted the value. */
-  boolean take(long value) {
-    int place = placeOf(value);
-    int free = room[place];
-    room[place] = (char) Math.max(0, free - 1);
-    return free > 0;
+  /** How many values it has taken. */
+  long count() {
+    return taken;
+  }
+
+  /** False for good once it is not worth asking, as when latencies are narrow. */
+  boolean isOpen() {
+    return open;
   }
 
   /**
-   * Counts what it can of these values. Moves the others to the front, and returns where they end.
+   * Takes what it can of these unsigned values. It moves the others to the front, and returns where
+   * they end. The caller must keep them.
    */
-  int take(int[] values, int from, int to) {
+  int sift(int[] values, int from, int to) {
+    int left = take(values, from, to);
+    noteKept(values, from, left);
+    taken += to - left;
+    seen += to - from;
+    if (seen >= seenAtGrant + seenAtGrant / 2) {
+      open = 5 * (taken - takenAtGrant) >= seen - seenAtGrant;
+      grant();
+    }
+    return left;
+  }
+
+  private int take(int[] values, int from, int to) {
     char[] free = room;
+    int sum = 0;
+    for (int i = 0; i < COUNT; i += PLACES_PER_CACHE_LINE) {
+      sum += free[i];
+    }
+    fetched = sum;
     int left = from;
     for (int i = from; i < to; i++) {
       int value = values[i];
-      int place = placeOf(Integer.toUnsignedLong(value));
+      int place = Math.min(placeOf(value) & Integer.MAX_VALUE, COUNT);
       int after = free[place] - 1;
       int isFull = after >>> 31;
       free[place] = (char) (after + isFull);
@@ -69,11 +103,9 @@ final class BlindCells {
     return left;
   }
 
-  /** Notes kept values, each at most once. They are unsigned. */
-  void noteKept(int[] values, int from, int to) {
+  private void noteKept(int[] values, int from, int to) {
     for (int i = from; i < to; i++) {
-      int place =
-          Math.min(Cells.of(Integer.toUnsignedLong(values[i]), OCTAVE_BITS) - firstCell, COUNT);
+      int place = Math.min(placeOf(values[i]), COUNT);
       if (place >= 0 && kept[place] < Character.MAX_VALUE) {
         kept[place]++;
       }
@@ -81,7 +113,9 @@ final class BlindCells {
   }
 
   /** Gives each cell the room that the values so far allow it. */
-  void grant() {
+  private void grant() {
+    seenAtGrant = seen;
+    takenAtGrant = taken;
     long ofCounted = settings.errorOfTier(1);
     long ofKept = settings.errorForBlindCells();
     // In units of RankSummary.ERROR_UNIT. It stops where the counts would overflow.
@@ -134,7 +168,8 @@ final class BlindCells {
     return Cells.lowest(firstCell + place, OCTAVE_BITS);
   }
 
-  private int placeOf(long value) {
-    return Math.min((Cells.of(value, OCTAVE_BITS) - firstCell) & Integer.MAX_VALUE, COUNT);
+  /** It may lie outside the cells. */
+  private int placeOf(int value) {
+    return Cells.of(Integer.toUnsignedLong(value), OCTAVE_BITS) - firstCell;
   }
 }

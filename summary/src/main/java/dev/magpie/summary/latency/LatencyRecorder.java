@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It starts under 250 bytes. At the default settings no order of values takes it past 126 KB
  * plus 1.6 bytes a value, nor past 1.6 MB for a million values, or 7 MB for 30 million.
  *
- * <p>If it is allowed {@link BlindCells}, those take most values of a long stream before the
- * buffer.
+ * <p>If it is allowed {@link BlindCells}, the buffer's new values are sifted through them now and
+ * then, and only the few that find no room stay in it.
  */
 public final class LatencyRecorder {
   /** No value raises {@link #reservedBytes} by more. */
@@ -29,7 +29,8 @@ public final class LatencyRecorder {
 
   static final int BATCH = 16_384;
 
-  private static final long NEVER = Long.MAX_VALUE;
+  /** So many new values are worth bringing the cells into the cache. */
+  private static final int SIFTED_AT_ONCE = 4096;
 
   /** Fewer values leave most cells heavy, and are quicker to sort. */
   private static final int MIN_UNSORTED = 4096;
@@ -52,16 +53,13 @@ public final class LatencyRecorder {
   /** Bits 32 to 39 of the pending values. Absent unless one has lasted over 71 minutes. */
   private byte @Nullable [] highBits;
 
+  /** The number of pending values at which the buffer must grow, be sifted or be flushed. */
+  private int limit = FIRST_CAPACITY;
+
   private final BooleanSupplier mayHaveCells;
   private @Nullable BlindCells cells;
-  // The same cells, while they are worth asking.
-  private @Nullable BlindCells open;
-  private long blind;
-  // The cells know of so many of the pending values.
-  private int noted;
-  // The count at which the cells are made or get more room, and the blind values at the last such.
-  private long due = VALUES_BEFORE_CELLS;
-  private long blindAtGrant;
+  // The pending values before this index have found no room in the cells.
+  private int sifted;
 
   public LatencyRecorder() {
     this(LatencySettings.DEFAULT);
@@ -71,7 +69,7 @@ public final class LatencyRecorder {
     this(settings, () -> false);
   }
 
-  /** {@code mayHaveCells} is asked at most once, at {@link #VALUES_BEFORE_CELLS} values. */
+  /** {@code mayHaveCells} is asked at most once, after {@link #VALUES_BEFORE_CELLS} values. */
   public LatencyRecorder(LatencySettings settings, BooleanSupplier mayHaveCells) {
     this.settings = settings;
     this.mayHaveCells = mayHaveCells;
@@ -83,50 +81,22 @@ public final class LatencyRecorder {
    * @throws IllegalArgumentException if it is outside [0, 2^40); nothing is recorded then
    */
   public void add(long micros) {
-    if (open != null && micros >>> Integer.SIZE == 0 && open.take(micros)) {
-      blind++;
-    } else {
-      if (pending == lowBits.length) {
-        makeRoom();
-      }
-      if (micros >>> Integer.SIZE != 0) {
-        keepHighBits(micros);
-      }
-      lowBits[pending++] = (int) micros;
+    if (pending == limit) {
+      makeRoom();
     }
-    if (count() == due) {
-      grant();
+    if (micros >>> Integer.SIZE != 0) {
+      keepHighBits(micros);
     }
+    lowBits[pending++] = (int) micros;
   }
 
-  /**
-   * Has the effect of adding these values one by one. They are unsigned, and may be overwritten.
-   */
+  /** Has the effect of adding these values one by one. They are unsigned. */
   public void addAll(int[] micros, int from, int to) {
     while (from < to) {
-      int end = from + (int) Math.min(to - from, due - count());
-      if (open == null) {
-        keep(micros, from, end);
-      } else {
-        // A flush may close the cells, so none may fall before a stretch's last value.
-        end = Math.min(end, from + BATCH + 1 - pending);
-        int left = open.take(micros, from, end);
-        blind += end - left;
-        keep(micros, from, left);
-      }
-      if (count() == due) {
-        grant();
-      }
-      from = end;
-    }
-  }
-
-  private void keep(int[] micros, int from, int to) {
-    while (from < to) {
-      if (pending == lowBits.length) {
+      if (pending == limit) {
         makeRoom();
       }
-      int fitting = Math.min(to - from, lowBits.length - pending);
+      int fitting = Math.min(to - from, limit - pending);
       System.arraycopy(micros, from, lowBits, pending, fitting);
       pending += fitting;
       from += fitting;
@@ -134,7 +104,7 @@ public final class LatencyRecorder {
   }
 
   public long count() {
-    return flushed + pending + blind;
+    return flushed + pending + (cells == null ? 0 : cells.count());
   }
 
   /** Summarises all values so far. Recording may go on, and goes as if this had not been called. */
@@ -154,10 +124,7 @@ public final class LatencyRecorder {
   /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
-    return buffer
-        + ranks().heapBytes()
-        + histogram.heapBytes()
-        + (cells == null ? 0 : BlindCells.HEAP_BYTES);
+    return buffer + ranks().heapBytes() + histogram.heapBytes() + (cells == null ? 0 : BlindCells.HEAP_BYTES);
   }
 
   /**
@@ -167,7 +134,8 @@ public final class LatencyRecorder {
    */
   public long reservedBytes() {
     // A buffer is at most half empty, and has 5 bytes for a value.
-    long buffered = MAX_BYTES_PER_VALUE * (flushed + pending);
+    long kept = Math.min(count(), flushed + Math.max(pending, lowBits.length / 2));
+    long buffered = MAX_BYTES_PER_VALUE * kept;
     if (flushed == 0) {
       return buffered;
     }
@@ -178,7 +146,7 @@ public final class LatencyRecorder {
 
   /** About what one more value adds to {@link #reservedBytes}, on average. */
   public int likelyBytesPerValue() {
-    return flushed == 0 && open == null ? MAX_BYTES_PER_VALUE : 1;
+    return flushed == 0 && cells == null ? MAX_BYTES_PER_VALUE : 1;
   }
 
   private RankRecorder ranks() {
@@ -195,31 +163,41 @@ public final class LatencyRecorder {
     highBits[pending] = (byte) (micros >>> Integer.SIZE);
   }
 
-  private void grant() {
-    long count = count();
-    due = NEVER;
-    if (count == VALUES_BEFORE_CELLS) {
-      if (highBits == null && mayHaveCells.getAsBoolean()) {
-        cells = new BlindCells(settings, lowBits, pending);
-        open = cells;
-      }
-    } else if (blind - blindAtGrant < count / 16) {
-      // They took under a fifth of the values since the last grant, as when latencies are narrow.
-      open = null;
+  private void makeRoom() {
+    if (cells != null && cells.isOpen() && highBits == null) {
+      pending = cells.sift(lowBits, sifted, pending);
+    } else if (count() == VALUES_BEFORE_CELLS && highBits == null && mayHaveCells.getAsBoolean()) {
+      cells = new BlindCells(settings, lowBits, pending);
     }
-    if (open != null) {
-      notePending(open);
-      open.grant();
-      blindAtGrant = blind;
-      due = count + count / 2;
+    // The last few places are not worth a sifting.
+    if (pending > BATCH - SIFTED_AT_ONCE / 4) {
+      flush();
+    } else if (pending > lowBits.length - lowBits.length / 4 && lowBits.length < BATCH) {
+      lowBits = Arrays.copyOf(lowBits, 2 * lowBits.length);
+      highBits = highBits == null ? null : Arrays.copyOf(highBits, lowBits.length);
+    }
+    sifted = pending;
+    limit = lowBits.length;
+    if (cells != null && cells.isOpen()) {
+      limit = (int) Math.min(limit, pending + Math.min(SIFTED_AT_ONCE, count() / 2));
     }
   }
 
-  private void notePending(BlindCells in) {
-    if (highBits == null) {
-      in.noteKept(lowBits, noted, pending);
+  private void flush() {
+    RankRecorder.Batch batch = countPending();
+    BlindCells retired = null;
+    if (settings.keepsRanks()) {
+      ranks = ranks();
+      if (ranks.add(batch, cells) && cells != null) {
+        retired = cells;
+        flushed += cells.count();
+        cells = null;
+      }
     }
-    noted = pending;
+    histogram = drainWith(retired);
+    flushed += pending;
+    pending = 0;
+    highBits = null;
   }
 
   /** Takes the histogram out of the thread's cells, with these added. */
@@ -229,32 +207,6 @@ public final class LatencyRecorder {
       more.addTo(sum);
     }
     return sum.drain();
-  }
-
-  private void makeRoom() {
-    if (pending < BATCH) {
-      lowBits = Arrays.copyOf(lowBits, 2 * pending);
-      highBits = highBits == null ? null : Arrays.copyOf(highBits, 2 * pending);
-      return;
-    }
-    if (open != null) {
-      notePending(open);
-    }
-    RankRecorder.Batch batch = countPending();
-    boolean retired = false;
-    if (settings.keepsRanks()) {
-      ranks = ranks();
-      retired = ranks.add(batch, cells);
-    }
-    histogram = drainWith(retired ? cells : null);
-    if (retired) {
-      cells = null;
-      open = null;
-    }
-    flushed += pending;
-    pending = 0;
-    noted = 0;
-    highBits = null;
   }
 
   /**

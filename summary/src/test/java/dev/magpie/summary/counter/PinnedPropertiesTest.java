@@ -55,11 +55,6 @@ class PinnedPropertiesTest {
     }
 
     @Override
-    public int rankOf(byte[] key, int offset, int length) {
-      return ranks.getOrDefault(new String(key, offset, length, ISO_8859_1), -1);
-    }
-
-    @Override
     public long heapBytes() {
       return bytes.length;
     }

@@ -43,11 +43,6 @@ record ListedKeys(NameList list) implements KeyList.Keys {
   }
 
   @Override
-  public int rankOf(byte[] key, int offset, int length) {
-    return list.find(key, offset, length);
-  }
-
-  @Override
   public long heapBytes() {
     return list.heapBytes();
   }
