@@ -1,6 +1,7 @@
+package dev.magpie.server.group.window;
+
 import dev.magpie.lab.traffic.*;
 import dev.magpie.protocol.*;
-import dev.magpie.server.group.window.*;
 import dev.magpie.summary.*;
 import dev.magpie.summary.counter.*;
 import java.lang.management.ManagementFactory;
@@ -15,9 +16,10 @@ import java.util.stream.*;
 public class Counting {
   static final Layout LAYOUT = new Layout(10_000, 256, 16, 16);
   static final FoldSettings FOLD = FoldSettings.of(256, 16);
-  static final long WINDOW = 180_000_000, SLOW_US = 150_000, SEED = Long.getLong("seed", 11);
+  static final long WINDOW = 180_000_000, SEED = Long.getLong("seed", 11);
   static final OpenWindows OPEN = new OpenWindows(WINDOW, WINDOW + 1);
   static final long[] OTHER_WORK = new long[1 << 19];
+  static final Map<String, Long> SLOW_US = new HashMap<>(); // Each region's p99.
   static long sink;
 
   static long cpu() { return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(); }
@@ -57,6 +59,10 @@ public class Counting {
   static Path pathOf(long rate, String name, int groups, Map<String, Long> truth) {
     String kind = name.replace("-", "");
     Traffic traffic = new Traffic(mixOf(kind), SEED), other = new Traffic(mixOf(kind), SEED + 1);
+    Map<String, List<Long>> sample = new HashMap<>();
+    Traffic.Generator earlier = traffic.generator(98);
+    for (int i = 0; i < 1_000_000; i++) sample.computeIfAbsent(earlier.next().region(), any -> new ArrayList<>()).add(earlier.latencyUs());
+    sample.forEach((region, us) -> SLOW_US.put(region, us.stream().sorted().skip(us.size() * 99L / 100).findFirst().orElseThrow()));
     Path path = new Path(groups, name.endsWith("-") || !Path.HAS_LISTS ? List.of() : listOf(kind.equals("stale") ? other : traffic, rate));
     Traffic.Generator draw = traffic.generator(0), later = other.generator(0);
     SplittableRandom random = new SplittableRandom(SEED);

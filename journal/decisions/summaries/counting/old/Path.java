@@ -1,7 +1,8 @@
+package dev.magpie.server.group.window;
+
 import dev.magpie.protocol.*;
 import dev.magpie.server.group.entry.*;
 import dev.magpie.server.group.entry.Dictionary;
-import dev.magpie.server.group.window.*;
 import dev.magpie.server.retention.Stamp;
 import java.util.*;
 import java.util.stream.IntStream;
@@ -24,7 +25,7 @@ class Path {
     Columns columns = Columns.of(batches, written[group], Dictionary.FULL_SIZE);
     if (columns.endsRun()) written[group].restart();
     entries.add(new GroupEntry(GroupEntry.Kind.BATCHES, Counting.OPEN, Counting.WINDOW, 0, Stamp.NONE, 0, SourcesBehind.NONE, columns.items())
-        .stating(NewLimits.of(IntStream.range(0, columns.regions().size()).mapToObj(r -> new NewLimits.Limit(Counting.WINDOW, r, Counting.SLOW_US)).toList())));
+        .stating(NewLimits.of(IntStream.range(0, columns.regions().size()).mapToObj(r -> new NewLimits.Limit(Counting.WINDOW, r, Counting.SLOW_US.getOrDefault(columns.regions().get(r), 1L << 30))).toList())));
   }
 
   void begin() {

@@ -85,7 +85,10 @@ public final class CounterTable {
    * their places are fetched first.
    */
   void addAll(long[] words, int used) {
-    fetched = used > size() / 2 ? store.sweep() + floors.sweep() + pinned.sweep() : fetchEach(words, used);
+    fetched =
+        used > size() / 2
+            ? store.sweep() + floors.sweep() + pinned.sweep()
+            : fetchEach(words, used);
     for (int at = 0; at < used; at = KeyWords.after(words, at)) {
       add(words, at);
     }

@@ -12,6 +12,12 @@ package dev.magpie.summary.latency;
 final class BlindCells {
   private static final int OCTAVE_BITS = 9;
 
+  /** A cell is a float's exponent and first bits, which one instruction finds. */
+  private static final int DROPPED_BITS = 23 - OCTAVE_BITS;
+
+  /** Longer latencies may be rounded on their way to a float, and so have no cells. */
+  private static final int END_CELL = cellOf(1 << 24);
+
   /** Eight octaves. */
   private static final int COUNT = 8 << OCTAVE_BITS;
 
@@ -24,9 +30,10 @@ final class BlindCells {
 
   private final LatencySettings settings;
   private final int firstCell;
+  private final int firstWithRoom;
 
-  // By cell, from the first. One more place stands for all other cells, and never has room.
-  private final char[] room = new char[COUNT + 1];
+  // By cell, from the first.
+  private final char[] room = new char[COUNT];
   // A cell's count is what it was granted, less its room.
   private final int[] granted = new int[COUNT];
   // No more than the kept values. The last place is for all higher cells.
@@ -41,18 +48,23 @@ final class BlindCells {
   @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
   private int fetched;
 
-  /** Lies around these unsigned kept values, but above the least, so the minimum stays exact. */
+  /**
+   * Lies around these unsigned kept values. Room is only above the least, so the minimum is kept.
+   */
   BlindCells(LatencySettings settings, int[] values, int size) {
     this.settings = settings;
     int lowest = Integer.MAX_VALUE;
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      int cell = Cells.of(Integer.toUnsignedLong(values[i]), OCTAVE_BITS);
+      int cell = cellOf(values[i]);
       lowest = Math.min(lowest, cell);
       sum += cell;
     }
-    firstCell = Math.max(lowest + 1, (int) (sum / size) - BELOW_TYPICAL);
-    noteKept(values, 0, size);
+    int wanted = Math.min((int) (sum / size) - BELOW_TYPICAL, END_CELL - COUNT);
+    firstCell = Math.max(wanted, cellOf(1));
+    firstWithRoom = Math.max(0, lowest + 1 - firstCell);
+    // No cell has room yet.
+    take(values, 0, size);
     seen = size;
     grant();
   }
@@ -73,7 +85,6 @@ final class BlindCells {
    */
   int sift(int[] values, int from, int to) {
     int left = take(values, from, to);
-    noteKept(values, from, left);
     taken += to - left;
     seen += to - from;
     if (seen >= seenAtGrant + seenAtGrant / 2) {
@@ -90,26 +101,22 @@ final class BlindCells {
       sum += free[i];
     }
     fetched = sum;
+    int first = firstCell;
     int left = from;
     for (int i = from; i < to; i++) {
       int value = values[i];
-      int place = Math.min(placeOf(value) & Integer.MAX_VALUE, COUNT);
-      int after = free[place] - 1;
-      int isFull = after >>> 31;
-      free[place] = (char) (after + isFull);
-      values[left] = value;
-      left += isFull;
-    }
-    return left;
-  }
-
-  private void noteKept(int[] values, int from, int to) {
-    for (int i = from; i < to; i++) {
-      int place = Math.min(placeOf(values[i]), COUNT);
-      if (place >= 0 && kept[place] < Character.MAX_VALUE) {
-        kept[place]++;
+      int place = cellOf(value) - first;
+      if (place >= 0 && place < free.length && free[place] > 0) {
+        free[place]--;
+      } else {
+        values[left++] = value;
+        int noted = Math.min(place, COUNT);
+        if (noted >= 0 && kept[noted] < Character.MAX_VALUE) {
+          kept[noted]++;
+        }
       }
     }
+    return left;
   }
 
   /** Gives each cell the room that the values so far allow it. */
@@ -120,7 +127,7 @@ final class BlindCells {
     long ofKept = settings.errorForBlindCells();
     // In units of RankSummary.ERROR_UNIT. It stops where the counts would overflow.
     long allowance = ofKept * kept[COUNT];
-    for (int place = COUNT - 1; place >= 0; place--) {
+    for (int place = COUNT - 1; place >= firstWithRoom; place--) {
       int count = granted[place] - room[place];
       int free = (int) Math.min((allowance >>> 30) - count, Character.MAX_VALUE);
       room[place] = (char) free;
@@ -149,27 +156,29 @@ final class BlindCells {
     long[] steps = new long[3 * (COUNT + 2)];
     int at = 0;
     long above = 0;
-    boolean followsGap = true;
+    long start = Long.MAX_VALUE;
     for (int place = COUNT - 1; place >= 0; place--) {
       int count = granted[place] - room[place];
       if (count > 0) {
-        if (followsGap) {
-          at = RankSummary.putStep(steps, at, lowest(place + 1), above, above);
+        long end = lowest(place + 1);
+        if (end < start) {
+          at = RankSummary.putStep(steps, at, end, above, above);
         }
-        at = RankSummary.putStep(steps, at, lowest(place), above, above + count);
+        start = lowest(place);
+        at = RankSummary.putStep(steps, at, start, above, above + count);
         above += count;
       }
-      followsGap = count == 0;
     }
     return keptValues.plusLoose(steps, at, above, settings.errorOfTier(1));
   }
 
+  /** The least value in this cell or a higher one. Below 512, most cells have none. */
   private long lowest(int place) {
-    return Cells.lowest(firstCell + place, OCTAVE_BITS);
+    return (long) Math.ceil(Float.intBitsToFloat((firstCell + place) << DROPPED_BITS));
   }
 
-  /** It may lie outside the cells. */
-  private int placeOf(int value) {
-    return Cells.of(Integer.toUnsignedLong(value), OCTAVE_BITS) - firstCell;
+  /** From 2^31 on, an unsigned value gets a negative float, and so a cell above all others. */
+  private static int cellOf(int value) {
+    return Float.floatToRawIntBits((float) value) >>> DROPPED_BITS;
   }
 }

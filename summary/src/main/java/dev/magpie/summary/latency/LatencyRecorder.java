@@ -124,7 +124,10 @@ public final class LatencyRecorder {
   /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
-    return buffer + ranks().heapBytes() + histogram.heapBytes() + (cells == null ? 0 : BlindCells.HEAP_BYTES);
+    return buffer
+        + ranks().heapBytes()
+        + histogram.heapBytes()
+        + (cells == null ? 0 : BlindCells.HEAP_BYTES);
   }
 
   /**

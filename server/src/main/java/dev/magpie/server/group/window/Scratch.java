@@ -16,7 +16,7 @@ final class Scratch {
   final DecodedEvents decoder = new DecodedEvents();
   private int[] values = {};
   private int[] indexes = {};
-  private long[] longs = {};
+  private int[] merchants = {};
 
   private Scratch() {}
 
@@ -39,9 +39,9 @@ final class Scratch {
     return indexes;
   }
 
-  long[] longs(int needed) {
-    longs = longs.length >= needed ? longs : new long[roomFor(needed)];
-    return longs;
+  int[] merchants(int needed) {
+    merchants = merchants.length >= needed ? merchants : new int[roomFor(needed)];
+    return merchants;
   }
 
   /** With some to spare, since the next batch may be a little larger. */

@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
-import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.group.entry.GroupEntry;
@@ -170,19 +170,17 @@ public final class WindowRecorder {
     if (!mayCount(head, entry.open())) {
       return 0;
     }
-    DecodedEvents events = logged.loadInto(Scratch.ofThisThread().decoder);
-    List<String> regionNames = logged.regions();
+    BatchView batch = new BatchView(logged, Scratch.ofThisThread());
     checkState(!sealed, "window %s got events after its part was made", window);
     if (coming >= head.size()) {
       coming -= head.size();
     } else {
       // A batch of another term, which nobody here has charged for.
       charge.add(
-          Growth.ofAnyNames(head.size(), events.flaggedCount(), regionNames),
-          charge.countNew(regionNames));
+          Growth.ofAnyNames(head.size(), batch.events.flaggedCount(), logged.regions()),
+          charge.countNew(logged.regions()));
     }
     measured = false;
-    BatchView batch = new BatchView(events, logged.list());
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
       placeByTime(batch, entry);
     }
@@ -190,7 +188,7 @@ public final class WindowRecorder {
       String source = head.id().source();
       int rowStart = layout.rowStartOf(source);
       countMerchants(batch, rowAt(rowStart));
-      Outcomes outcomes = new BatchTally(regions, batch, regionNames, statedSlowUs).record(source);
+      Outcomes outcomes = new BatchTally(regions, batch, statedSlowUs).record(source);
       if (suspects.addSource(source, !layout.spansGroups(rowStart), outcomes)) {
         sources.add(source);
       }
@@ -226,9 +224,9 @@ public final class WindowRecorder {
   }
 
   private void countMerchants(BatchView batch, RowCounts row) {
-    if (batch.list.merchantCount() > 0) {
-      KeyList keys =
-          lists.computeIfAbsent(batch.list.id(), id -> ListedKeys.of(batch.list, layout));
+    NameList list = batch.logged.list();
+    if (list.merchantCount() > 0) {
+      KeyList keys = lists.computeIfAbsent(list.id(), id -> ListedKeys.of(list, layout));
       listBytes -= row.pinnedBytes();
       row.addListed(keys, batch.merchants(), batch.events.size());
       listBytes += row.pinnedBytes();
