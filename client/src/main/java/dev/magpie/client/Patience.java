@@ -11,7 +11,7 @@ final class Patience {
   private static final long MAX_TIMEOUT_MS = 4_000;
 
   /** A node that holds a batch says so this often, so a shorter silence tells nothing. */
-  private static final long USUAL_SILENCE_MS = 200;
+  private static final long USUAL_SILENCE_MS = 150;
 
   private static final int MAX_DOUBLINGS = 3;
   private static final long MIN_PAUSE_MS = 40;
@@ -36,9 +36,18 @@ final class Patience {
     this.meanMs = (double) leastSilenceMs;
   }
 
-  /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
   long timeoutMs() {
-    long usualMs = Math.max(minTimeoutMs, (long) (1.5 * meanMs + 4 * deviationMs));
+    return timeoutMs(minTimeoutMs);
+  }
+
+  /** While a result waits for this client. At other times a move is only a cost. */
+  long hurriedTimeoutMs() {
+    return timeoutMs(minTimeoutMs * 5 / 8);
+  }
+
+  /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
+  private long timeoutMs(long leastMs) {
+    long usualMs = Math.max(leastMs, (long) (1.5 * meanMs + 4 * deviationMs));
     return Math.min(usualMs << doublings, Math.max(minTimeoutMs, MAX_TIMEOUT_MS));
   }
 

@@ -950,6 +950,21 @@ class SenderTest {
   }
 
   @Test
+  void aSilentNodeIsLeftSoonerWhileAResultWaits() {
+    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS / 2, 500)).contains("a");
+    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS - 50, 500)).get().isNotEqualTo("a");
+  }
+
+  private static Optional<String> nodeAfterSilence(long intoWindowMs, long silenceMs) {
+    World world = new World();
+    world.load(1000);
+    world.load(Math.floorMod(intoWindowMs - world.host.wallClockMs(), SimulatedHost.WINDOW_MS));
+    world.a.state = State.PAUSED;
+    world.load(silenceMs);
+    return world.sender.node();
+  }
+
+  @Test
   void everyEventIsSavedOnceThroughRandomFaults() {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
