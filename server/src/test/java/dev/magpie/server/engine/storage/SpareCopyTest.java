@@ -30,6 +30,7 @@ class SpareCopyTest {
 
   private final SteppedLoop loop = new SteppedLoop();
   private final Map<String, Integer> syncMs = new HashMap<>();
+  private final Set<String> silent = new HashSet<>();
   private final Set<String> down = new HashSet<>();
   private final Map<Long, Set<String>> holders = new HashMap<>();
 
@@ -63,6 +64,16 @@ class SpareCopyTest {
     down.add("c");
 
     assertThat(save(writerOf(4, 4)).tookMs()).isOne();
+  }
+
+  @Test
+  void norDoesOneThatHasFallenSilentWhileTheLogWasIdle() {
+    LedgerWriter writer = writerOf(4, 5);
+    silent.add("c");
+    syncMs.put("c", 3000);
+    loop.runUntil(loop.nowMs() + 410);
+
+    assertThat(save(writer)).isEqualTo(new Receipt(2, Set.of("a", "b", "d", "e")));
   }
 
   @Test
@@ -135,10 +146,7 @@ class SpareCopyTest {
                   case "isOnThisMachine" -> arguments[0].equals("a");
                   case "takesAnnouncements" -> true;
                   case "presentInCrowd" -> Optional.empty();
-                  case "probe" ->
-                      down.contains((String) arguments[0])
-                          ? LogException.failed("it is down")
-                          : completedFuture(new Fleet.Report(0, true, Long.MAX_VALUE));
+                  case "probe" -> probe((String) arguments[0]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     Health health = new Health(fleet, loop, new Random(1));
@@ -148,6 +156,15 @@ class SpareCopyTest {
     loop.repeat(Writers.TICK_MS, writer::tick);
     loop.runUntil(200);
     return writer;
+  }
+
+  private CompletableFuture<Fleet.Report> probe(String node) {
+    if (silent.contains(node)) {
+      return new CompletableFuture<>();
+    }
+    return down.contains(node)
+        ? LogException.failed("it is down")
+        : completedFuture(new Fleet.Report(0, true, Long.MAX_VALUE));
   }
 
   private CompletableFuture<Bookies.Added> sync(String node, LedgerEntry entry) {
