@@ -395,7 +395,7 @@ public final class OwnerTerm {
     return loop.nowMs() - checkedMs;
   }
 
-  long ageMs() {
+  public long ageMs() {
     return loop.nowMs() - beganMs;
   }
 

@@ -70,13 +70,18 @@ public final class ClosingRule {
   /** A batch that waited for its regions to be registered comes this soon after a later one. */
   private static final long OVERTAKEN_MS = 1500;
 
-  /** Within this time of an outage, nodes have sent or announced what they held during it. */
+  /** Within this time of reaching the group again, nodes have sent or announced what they held. */
   private static final long NEWS_MS = 150;
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 
-  /** Senders have caught up with it within {@code allowedMs} of its beginning. */
-  private record Outage(long beganMs, long endedMs, long allowedMs) {
+  /**
+   * Senders have caught up with it within {@code allowedMs} of its beginning.
+   *
+   * @param reachedMs from when nodes could reach the group again. A new owner's inbox takes batches
+   *     before it serves
+   */
+  private record Outage(long beganMs, long reachedMs, long endedMs, long allowedMs) {
     /** One that began after the window was due counts as if it had begun just then. */
     long caughtUpMs(long dueMs) {
       return Math.min(beganMs, dueMs) + allowedMs;
@@ -132,7 +137,7 @@ public final class ClosingRule {
   /** Likewise, for a reason that no sender can have caused. It may be told again as it goes on. */
   void noteOutage(long beganMs, long endedMs) {
     noteGap(beganMs, endedMs);
-    add(new Outage(beganMs, endedMs, CATCH_UP * (endedMs - beganMs)));
+    add(new Outage(beganMs, endedMs, endedMs, CATCH_UP * (endedMs - beganMs)));
   }
 
   /**
@@ -140,15 +145,17 @@ public final class ClosingRule {
    * allowed for earlier ones, and the time in which that owner served adds nothing.
    *
    * @param caughtUpMs the last owner's {@link #caughtUpMs}, if its log states it
+   * @param claimedMs when this owner's term began
    */
-  void noteTakeover(long oldestOpen, long lastEntryMs, OptionalLong caughtUpMs, long nowMs) {
+  void noteTakeover(
+      long oldestOpen, long lastEntryMs, OptionalLong caughtUpMs, long claimedMs, long nowMs) {
     // A quiet log makes a takeover seem longer than it was, but a seal was certainly due.
     long dueMs = Math.min(nowMs, dueMs(oldestOpen));
     noteGap(dueMs, nowMs);
     long beganMs = Math.min(dueMs, lastEntryMs);
     long silentMs = caughtUpMs.isPresent() ? Math.min(nowMs, lastEntryMs) : beganMs;
     long untilMs = Math.max(silentMs, caughtUpMs.orElse(NEVER)) + CATCH_UP * (nowMs - silentMs);
-    add(new Outage(beganMs, nowMs, untilMs - beganMs));
+    add(new Outage(beganMs, claimedMs, nowMs, untilMs - beganMs));
   }
 
   private void add(Outage outage) {
@@ -274,12 +281,12 @@ public final class ClosingRule {
       return latestMs;
     }
     // Senders that began during an outage have not been heard yet.
-    long heardMs = awaited.established() ? Math.min(heldMs, lastOutageMs() + NEWS_MS) : heldMs;
+    long heardMs = awaited.established() ? Math.min(heldMs, reachedMs() + NEWS_MS) : heldMs;
     return awaited.late() ? latestMs : Math.max(endMs, heardMs);
   }
 
-  private long lastOutageMs() {
-    return outages.stream().mapToLong(Outage::endedMs).max().orElse(NEVER);
+  private long reachedMs() {
+    return outages.stream().mapToLong(Outage::reachedMs).max().orElse(NEVER);
   }
 
   boolean beganAfterTrouble(long window) {

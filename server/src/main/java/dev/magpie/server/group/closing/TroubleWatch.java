@@ -96,9 +96,10 @@ public final class TroubleWatch {
    * A takeover is the first outage. A log without live senders is silent anyway, so it was
    * interrupted only if a seal is long overdue, or this node has started since its last entry.
    */
-  void noteTakeover(boolean newLog, long nodeStartedMs) {
+  void noteTakeover(boolean newLog, long termAgeMs, long nodeStartedMs) {
     long nowMs = context.timeMs();
-    rule.noteTakeover(state.oldestOpen(), state.lastEntryMs(), state.caughtUpMs(), nowMs);
+    rule.noteTakeover(
+        state.oldestOpen(), state.lastEntryMs(), state.caughtUpMs(), nowMs - termAgeMs, nowMs);
     state.logCatchUpBy(this::caughtUpMs);
     long dueMs = Math.min(nowMs, rule.dueMs(state.oldestOpen()));
     long silentMs = Math.min(dueMs, state.lastEntryMs());

@@ -19,9 +19,7 @@ public final class WindowJudge {
    */
   public static final long STEP_MS = 10;
 
-  /**
-   * The steps grow to this fraction of the time since the end, so a long wait costs few entries.
-   */
+  /** The steps grow to this fraction of this owner's wait, so a long one costs few entries. */
   private static final int STEPS_PER_WAIT = 12;
 
   /** All windows before this one are closed. Unless more is heard, it closes at that time. */
@@ -34,6 +32,7 @@ public final class WindowJudge {
   private final TroubleWatch trouble;
   private final AnnouncedBatches announced;
   private final BooleanSupplier marksAreUsed;
+  private final long beganMs;
   // Whether a sender without watermarks was live at the last look.
   private boolean unmarked;
 
@@ -51,15 +50,16 @@ public final class WindowJudge {
     this.trouble = trouble;
     this.announced = announced;
     this.marksAreUsed = marksAreUsed;
+    this.beganMs = context.timeMs();
   }
 
   /** The longest time until the next look. Beyond the grace, a backlog needs large entries. */
   long pauseMs() {
     long nowMs = context.timeMs();
-    long sinceEndMs = nowMs - layout.endOf(state.oldestOpen());
-    return sinceEndMs < 0 || unmarked || nowMs >= rule.dueMs(state.oldestOpen())
+    long waitedMs = nowMs - Math.max(beganMs, layout.endOf(state.oldestOpen()));
+    return waitedMs < 0 || unmarked || nowMs >= rule.dueMs(state.oldestOpen())
         ? TroubleWatch.TICK_MS
-        : Math.min(TroubleWatch.TICK_MS, Math.max(STEP_MS, sinceEndMs / STEPS_PER_WAIT));
+        : Math.min(TroubleWatch.TICK_MS, Math.max(STEP_MS, waitedMs / STEPS_PER_WAIT));
   }
 
   /** See {@link TroubleWatch#lookForStall} for the parameter. */

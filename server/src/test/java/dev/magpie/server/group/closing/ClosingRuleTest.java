@@ -42,6 +42,12 @@ class ClosingRuleTest {
   }
 
   @Test
+  void thatTimeRunsWhileItFencesAndReplays() {
+    rule.noteTakeover(WINDOW, END_MS - 100, OptionalLong.empty(), END_MS + 250, END_MS + 390);
+    assertThat(rule.judge(WINDOW, DONE, true, END_MS + 390).closesMs()).isEqualTo(END_MS + 400);
+  }
+
+  @Test
   void aPunctualSenderIsGivenUpAtTheGraceIfThereHasBeenNoTrouble() {
     assertThat(closeAt(HELD_UP, 0, this::arrive)).isEqualTo(500);
   }
@@ -65,7 +71,11 @@ class ClosingRuleTest {
   @CsvSource({"60000, 61000", "0, 41000"})
   void aNewOwnerAddsOnlyItsOwnOutageToWhatTheLastOneAllowed(long allowedMs, long closesMs) {
     rule.noteTakeover(
-        WINDOW, END_MS + 40_000, OptionalLong.of(END_MS + allowedMs), END_MS + 40_200);
+        WINDOW,
+        END_MS + 40_000,
+        OptionalLong.of(END_MS + allowedMs),
+        END_MS + 40_200,
+        END_MS + 40_200);
     assertThat(closeAt(HELD_UP, 40_200, this::arrive)).isEqualTo(closesMs);
   }
 

@@ -149,7 +149,7 @@ class TroubleWatchTest {
   @CsvSource({"true, false", "false, true"})
   void aLateTakeoverHoldsTheWindowButMarksItOnlyIfTheLogHadBegun(boolean newLog, boolean marked) {
     pass(9000);
-    watch.noteTakeover(newLog, 0);
+    watch.noteTakeover(newLog, 0, 0);
     assertThat(closesMs()).isGreaterThan(DUE_MS);
     assertThat(isCutShort()).isEqualTo(marked);
   }
