@@ -206,22 +206,6 @@ public final class Groups {
     return followerOf(group).catchUp(mark);
   }
 
-  /**
-   * Makes the group's part of the last published window again from the log, as a standby would.
-   * Nothing is kept of it. It fails if the memory is needed otherwise.
-   */
-  public CompletableFuture<WindowPart> rehearseReplay(int group, DurableMark mark) {
-    long window = published.getAsLong();
-    Follower follower = new Follower(context, group, memory, () -> window - 1);
-    CompletableFuture<WindowPart> part = follower.partOf(window);
-    // The replay may not come upon that window's seal.
-    loop.schedule(context.layout().windowMs(), () -> part.cancel(false));
-    return follower
-        .catchUp(mark)
-        .thenCompose(replayed -> part)
-        .whenComplete((made, failure) -> follower.lease().close());
-  }
-
   private Follower followerOf(int group) {
     Follower follower = takeFollower(group);
     followers.put(group, new Following(follower, loop.nowMs()));

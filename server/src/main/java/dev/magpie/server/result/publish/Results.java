@@ -33,6 +33,21 @@ public final class Results {
   /** The missing shards come from the root's own set, so they cannot disagree with its counts. */
   public static WindowResult of(
       Layout layout, Contribution root, WindowCounts counts, boolean secondRound, long rootBytes) {
+    return of(layout, root, root.shards(), counts, secondRound, rootBytes);
+  }
+
+  /** For a {@link Rehearsal}, since the baseline passes over most of a partial result. */
+  static WindowResult asIfComplete(Layout layout, Contribution root, WindowCounts counts) {
+    return of(layout, root, ShardSet.range(0, layout.shards()), counts, false, 0);
+  }
+
+  private static WindowResult of(
+      Layout layout,
+      Contribution root,
+      ShardSet shards,
+      WindowCounts counts,
+      boolean secondRound,
+      long rootBytes) {
     Answer answer = root.answer(WindowResult.TOP, QUANTILES);
     WindowResult.Fold fold =
         new WindowResult.Fold(
@@ -42,7 +57,7 @@ public final class Results {
             rootBytes);
     List<WindowResult.Region> regions =
         answer.regions().stream().map(region -> regionOf(region, root, counts)).toList();
-    return of(layout, root.window(), root.shards(), answer, regions, counts, fold);
+    return of(layout, root.window(), shards, answer, regions, counts, fold);
   }
 
   /**
