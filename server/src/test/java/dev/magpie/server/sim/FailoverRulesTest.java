@@ -357,6 +357,42 @@ class FailoverRulesTest {
             "? State.PREPARING",
             "? State.WATCHING"),
         new Rule(
+            "the first standby follows the log",
+            "Takeover.anHeirReadsOnly",
+            STANDBY,
+            "follows() || isNext",
+            "isNext"),
+        new Rule(
+            "it bears less while a result is due",
+            "Takeover.aLogIsClaimedSooner",
+            DETECTOR,
+            "resultIsDue && isMissed",
+            "false"),
+        new Rule(
+            "and only then",
+            "Takeover.aPauseAsLong",
+            DETECTOR,
+            "resultIsDue && isMissed",
+            "isMissed"),
+        new Rule(
+            "and only once most of the panel has answered",
+            "Failover.aSplitOfThePeerNetwork",
+            DETECTOR,
+            "resultIsDue && isMissed",
+            "resultIsDue"),
+        new Rule(
+            "a request for parts does not wait for an owner that has been replaced",
+            "Takeover.anHeirThatHears",
+            "result/fold/NodeFold",
+            "giveUpOnceMoved(errand, reply);\n      relayed",
+            "relayed"),
+        new Rule(
+            "a leader without logs is not first in line",
+            "Failover.anIdleLeader",
+            "failover/placement/StandbyLines",
+            "earlier.isEmpty() ?",
+            "false ?"),
+        new Rule(
             "a standby makes a late part",
             "Failure.standbysMakeTheParts",
             STANDBY,

@@ -369,6 +369,16 @@ class FailoverScenariosTest {
   }
 
   @RepeatedTest(1)
+  void anIdleLeaderIsInLineForEveryLogButFirstForNone() {
+    Simulation world = withIdleLeader();
+    for (String log : Context.logsOf(world.plan.layout())) {
+      assertThat(standby(world, log, 0)).isNotEqualTo(world.metadata.leader);
+      assertThat(List.of(standby(world, log, 1), standby(world, log, 2)))
+          .contains(world.metadata.leader);
+    }
+  }
+
+  @RepeatedTest(1)
   void anIdleNodeStillTakesLogsThatEveryOwnerHasItsOwnTroubleWith() {
     Simulation world = withIdleLeader();
     world.hosts.subList(1, 5).forEach(host -> host.groupsHang.lastFor(60_000));
@@ -642,7 +652,10 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
-  /** As the voters' leader it has no logs to lose, so the line stands still. */
+  /**
+   * As the voters' leader it has no logs to lose, so the line stands still. It is first only while
+   * too few others are ready.
+   */
   @RepeatedTest(SEEDS)
   void aStandbyThatCannotFenceLeavesTheLogToTheNext() {
     Simulation world = cluster(5, 1000);
@@ -650,6 +663,10 @@ class FailoverScenariosTest {
     world.metadata.leader = first;
     world.scheduler.runFor(4000);
     assertThat(world.logsServedBy(first)).isZero();
+    world.hosts.stream()
+        .filter(host -> !host.equals(first))
+        .forEach(host -> host.cold.lastFor(60_000));
+    world.scheduler.runFor(1000);
     assertThat(standby(world, GROUP, 0)).isEqualTo(first);
     Host second = standby(world, GROUP, 1);
 
@@ -759,7 +776,7 @@ class FailoverScenariosTest {
     return world;
   }
 
-  private static void runUntilIntoWindow(Simulation world, long ms) {
+  static void runUntilIntoWindow(Simulation world, long ms) {
     long windowMs = world.plan.layout().windowMs();
     world.scheduler.runFor(Math.floorMod(ms - world.scheduler.timeOfDayMs(), windowMs));
   }

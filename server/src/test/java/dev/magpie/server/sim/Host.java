@@ -39,6 +39,12 @@ final class Host {
   final Spell noDirectory;
   final Spell wrongClock;
 
+  /** It hears this much later than others of changes to the view, its own claims included. */
+  long newsLagMs;
+
+  /** As a real node with the memory for a high load does. It counts from the next start. */
+  boolean needsWarmUp;
+
   /** As when it can open no new connection, while its old ones still answer. */
   boolean takeoversFail;
 

@@ -173,7 +173,7 @@ final class Metadata {
       ClusterView news = truth;
       long newsVersion = version;
       if (isReachableFrom(life.host)) {
-        life.later(delayMs(), () -> see(news, newsVersion));
+        life.later(delayMs() + life.host.newsLagMs, () -> see(news, newsVersion));
       }
     }
 
@@ -213,6 +213,7 @@ final class Metadata {
                 changed();
                 return true;
               })
+          .thenCompose(this::asLateAsNews)
           .thenApply(
               won -> {
                 if (won) {
@@ -220,6 +221,16 @@ final class Metadata {
                 }
                 return won;
               });
+    }
+
+    private CompletableFuture<Boolean> asLateAsNews(boolean won) {
+      CompletableFuture<Boolean> heard = new CompletableFuture<>();
+      if (life.host.newsLagMs == 0) {
+        heard.complete(won);
+      } else {
+        life.later(life.host.newsLagMs, () -> heard.complete(won));
+      }
+      return heard;
     }
 
     @Override

@@ -19,6 +19,11 @@ public record FailoverSettings(long timeoutMs, Readiness readiness) {
     return timeoutMs / 4;
   }
 
+  /** The timeout while a result waits. It leaves the witnesses one heartbeat to answer. */
+  public long hurriedTimeoutMs() {
+    return timeoutMs - heartbeatMs();
+  }
+
   /** How long an owner that answers may take over one step, such as an entry or a sync. */
   public long longestStepMs() {
     return 2 * timeoutMs;

@@ -83,11 +83,11 @@ final class StandbyLines {
     }
   }
 
-  private static List<Member> lineOf(Member owner, List<List<Member>> partners) {
+  private List<Member> lineOf(Member owner, List<List<Member>> partners) {
     List<Member> left = new ArrayList<>();
     partners.forEach(left::addAll);
     left.remove(owner);
-    boolean sparesUnready = left.stream().filter(node -> !isUnready(node)).count() >= LEAST_READY;
+    boolean sparesUnready = left.stream().filter(node -> !isCold(node)).count() >= LEAST_READY;
     List<Member> line = new ArrayList<>();
     while (line.size() < STANDBYS && !left.isEmpty()) {
       Member next =
@@ -139,13 +139,22 @@ final class StandbyLines {
     return node.availability() == Availability.UNREADY;
   }
 
+  /**
+   * A leader of the voters that is kept free of logs has never run an owner's code, and the others'
+   * claims wait for its processors. So it is not first, but it stays in line.
+   */
+  private boolean isCold(Member node) {
+    return isUnready(node)
+        || (node.availability() == Availability.LEADING && !nodeLoads.containsKey(node.id()));
+  }
+
   /** Higher if the node would fail together with the owner or an earlier standby, or is unready. */
-  private static int unsuitability(
+  private int unsuitability(
       Member node, Member owner, List<Member> earlier, boolean sparesUnready) {
     if (node.machine().equals(owner.machine())) {
       return 4;
     }
-    if (sparesUnready && isUnready(node)) {
+    if (sparesUnready && (earlier.isEmpty() ? isCold(node) : isUnready(node))) {
       return 3;
     }
     if (earlier.stream().anyMatch(other -> other.machine().equals(node.machine()))) {

@@ -47,6 +47,8 @@ final class FailureDetector {
   private final class Peer {
     long heardMs = roundMs();
     long heardDirectlyMs = heardMs;
+    // Unlike those, it presumes nothing of a node that has only just been asked.
+    long answeredMs = Long.MIN_VALUE;
     long hadSessionMs = heardMs;
     // After a crash of all nodes, an owner that has joined may still be opening its storage.
     boolean mayBeStarting = heardMs - startedMs < settings.memoryMs();
@@ -89,6 +91,7 @@ final class FailureDetector {
   private long tickedMs;
   private long heardAnyMs;
   private long heardMostMs;
+  private long panelAnsweredMs = Long.MIN_VALUE;
   private long unsteadyMs = Long.MIN_VALUE / 2;
   // All trouble that this node has seen and that one owner does not explain.
   private Setback trouble;
@@ -162,6 +165,10 @@ final class FailureDetector {
     // This node is not among its peers, and so counts as just heard.
     long[] heardMs = panel.stream().mapToLong(node -> peerOf(node).heardDirectlyMs).toArray();
     heardMostMs = panel.isEmpty() ? loop.nowMs() : reachedByMost(heardMs);
+    panelAnsweredMs =
+        panel.isEmpty()
+            ? Long.MIN_VALUE
+            : reachedByMost(panel.stream().mapToLong(this::answeredMs).toArray());
     long delayMs = loop.nowMs() - Math.min(heardAnyMs, heardMostMs) - settings.heartbeatMs();
     ownDelay.add(Math.max(leastMs, delayMs));
     if (delayMs >= settings.timeoutMs()) {
@@ -172,6 +179,10 @@ final class FailureDetector {
       peer.slowReplies.add(Math.min(peer.slowestSinceTickMs, settings.timeoutMs()));
       peer.slowestSinceTickMs = 0;
     }
+  }
+
+  private long answeredMs(Member node) {
+    return node.id().equals(context.self()) ? loop.nowMs() : peerOf(node).answeredMs;
   }
 
   private void noteStalls(long stalledMs, boolean idle, long leastMs) {
@@ -283,13 +294,18 @@ final class FailureDetector {
         + Math.max(0, stalledMs - excusedMs);
   }
 
-  /** The lag at which the first standby should take over. */
-  long patienceMs(Member owner) {
+  /**
+   * The lag at which the first standby should take over. While a result is due, it is less once
+   * most of the panel has answered a round in which the owner was also sought through witnesses.
+   */
+  long patienceMs(Member owner, boolean resultIsDue) {
     if (!hasSession(owner)) {
       // The voters have not heard from it either, so the fault is not ours.
       return settings.timeoutMs();
     }
-    long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : settings.timeoutMs();
+    boolean isMissed = panelAnsweredMs >= peerOf(owner).heardMs + settings.timeoutMs() / 2;
+    long timeoutMs = resultIsDue && isMissed ? settings.hurriedTimeoutMs() : settings.timeoutMs();
+    long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : timeoutMs;
     long delayMs = Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
     return Math.max(leastMs, MARGIN * Math.max(delayMs, usualReplyMs(owner)));
   }
@@ -348,6 +364,7 @@ final class FailureDetector {
           heardAnyMs = Math.max(heardAnyMs, sentMs);
           if (request instanceof Heartbeat) {
             about.heardDirectlyMs = Math.max(about.heardDirectlyMs, roundMs);
+            about.answeredMs = Math.max(about.answeredMs, roundMs);
             about.slowestSinceTickMs = Math.max(about.slowestSinceTickMs, loop.nowMs() - sentMs);
           }
           if (roundMs >= about.heardMs) {

@@ -138,9 +138,7 @@ final class Standby {
     // Work that is slow on every node would otherwise go round for ever.
     return overdueMs <= 0 || duties.hasComputeBeenSlow() || isLateAnyway()
         ? 0
-        : overdueMs
-            - ResultDeadline.takenOverMs(context.graceMs(), settings)
-            + detector.patienceMs(owner);
+        : overdueMs - ResultDeadline.takenOverMs(context.graceMs(), settings) + patienceMs();
   }
 
   /** A move would then save no promise, and would throw away the work on a long backlog. */
@@ -148,9 +146,13 @@ final class Standby {
     return duties.resultOverdueMs() > 2 * settings.longestHoldMs();
   }
 
+  private long patienceMs() {
+    return detector.patienceMs(owner, duties.nextWindowProgress() >= 1);
+  }
+
   private State state() {
     boolean urged = loop.nowMs() - urgedMs < settings.timeoutMs();
-    long patienceMs = urged ? settings.timeoutMs() : detector.patienceMs(owner);
+    long patienceMs = Math.min(patienceMs(), urged ? settings.timeoutMs() : Long.MAX_VALUE);
     long turnsMs = rank * settings.timeoutMs();
     long deadlineMs = patienceMs + turnsMs;
     long lagMs = lagMs();

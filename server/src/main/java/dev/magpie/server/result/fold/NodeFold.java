@@ -44,6 +44,8 @@ public final class NodeFold {
   /** Each level waits this much less than the one above, for its fold and its reply. */
   private static final long REPLY_MS = 75;
 
+  private static final long MOVE_CHECK_MS = 10;
+
   /** A fold that is larger than this is sent in slices, each of which fits a frame. */
   static final int SLICE_BYTES = 8 << 20;
 
@@ -241,13 +243,33 @@ public final class NodeFold {
     int maxBytes = Math.min(request.maxBytes(), FoldLimits.of(context).replyBytes(true));
     for (Errand errand : errands) {
       Fetch onward = new Fetch(request.window(), errand.groups(), relayWaitMs, maxBytes, false);
-      relayed.add(fetch(context, errand.node(), onward, request.waitMs()));
+      CompletableFuture<Fetched> reply = fetch(context, errand.node(), onward, request.waitMs());
+      giveUpOnceMoved(errand, reply);
+      relayed.add(reply);
     }
     return foldWithin(request.waitMs(), request.maxBytes(), request.large(), own, relayed)
         .thenApply(
             reply ->
                 reply.withNews(
                     advancing(request, relayed), rebuilding(request, relayed), lost(own, relayed)));
+  }
+
+  /**
+   * The root may learn of a takeover first, and ask a new owner that does not know yet that it is.
+   * That one must not spend the whole wait on the old owner.
+   */
+  private void giveUpOnceMoved(Errand errand, CompletableFuture<Fetched> reply) {
+    loop.schedule(
+        MOVE_CHECK_MS,
+        () -> {
+          ClusterView view = context.directory().view();
+          if (directErrands(errand.groups(), view).stream()
+              .noneMatch(now -> now.node().id().equals(errand.node().id()))) {
+            reply.completeExceptionally(Refusal.unavailable("its groups have moved"));
+          } else if (!reply.isDone()) {
+            giveUpOnceMoved(errand, reply);
+          }
+        });
   }
 
   private List<Integer> advancing(Fetch request, List<CompletableFuture<Fetched>> relayed) {

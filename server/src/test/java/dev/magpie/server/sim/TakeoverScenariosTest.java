@@ -1,0 +1,97 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.FailoverScenariosTest.runUntilIntoWindow;
+import static dev.magpie.server.sim.FailoverScenariosTest.standby;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.Context;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** What a failure at a window's end costs its result, on machines where replays take time. */
+class TakeoverScenariosTest {
+  private static final int SEEDS = 4;
+  private static final long WINDOW_MS = 10_000;
+  private static final long GOAL_MS = 600;
+  private static final String GROUP = Context.groupLog(1);
+
+  private final Simulation world;
+
+  TakeoverScenariosTest(RepetitionInfo repetition) {
+    world = settled(repetition.getCurrentRepetition(), Plan.onOwnMachines(5, WINDOW_MS));
+    world.readers.asksForReplays = false;
+    world.hosts.forEach(host -> host.workTakes(3, 5));
+    world.sources.forEach(Source::endEachWindow);
+    world.sources.forEach(source -> source.retryWithin(50));
+    world.scheduler.runFor(2 * WINDOW_MS);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anHeirReadsOnlyTheLastMomentsOfTheLog() {
+    Host heir = standby(world, GROUP, 0);
+    runUntilIntoWindow(world, WINDOW_MS - 1000);
+    int beforeTheLastSecond = heir.entriesRead.count(GROUP);
+    runUntilIntoWindow(world, WINDOW_MS - 10);
+    int read = heir.entriesRead.count(GROUP);
+
+    world.ownerOf(GROUP).crash();
+    assertCompleteFor(world, 2000, GOAL_MS);
+
+    assertThat(world.ownerOf(GROUP)).isEqualTo(heir);
+    assertThat(heir.entriesRead.count(GROUP) - read)
+        .isLessThanOrEqualTo(read - beforeTheLastSecond);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aLogIsClaimedSoonerWhileAResultWaits() {
+    runUntilIntoWindow(world, WINDOW_MS - 10);
+    Host dead = world.ownerOf(GROUP);
+    dead.crash();
+    world.scheduler.runFor(310);
+    assertThat(world.ownerOf(GROUP)).isNotEqualTo(dead);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPauseAsLongMovesNothingInMidWindow() {
+    long claims = world.metadata.claims();
+    for (Host host : world.hosts) {
+      runUntilIntoWindow(world, 3000 + 20L * host.index);
+      host.paused.lastFor(270);
+      world.scheduler.runFor(WINDOW_MS + 5000);
+    }
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anHeirThatHearsOfItsClaimAfterThePublisherDoesNotWaitForTheDeadOwner() {
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    world.hosts.forEach(host -> host.newsLagMs = host.equals(publisher) ? 0 : 40);
+    runUntilIntoWindow(world, WINDOW_MS - 10);
+    world.hosts.stream().filter(host -> !host.equals(publisher)).findFirst().orElseThrow().crash();
+    assertCompleteFor(world, 2000, GOAL_MS);
+  }
+
+  @RepeatedTest(SEEDS)
+  void onlyThePublishersFirstStandbyRehearsesAndThatChangesNoResult() {
+    for (Host host : world.hosts) {
+      host.needsWarmUp = true;
+      host.crash();
+      world.start(host);
+    }
+    world.demandRecovery();
+    world.scheduler.runFor(3 * WINDOW_MS);
+    runUntilIntoWindow(world, WINDOW_MS / 2);
+    world.calls.mute();
+    world.hosts.forEach(host -> host.entriesRead.clear());
+
+    assertCompleteFor(world, 3 * WINDOW_MS, GOAL_MS);
+
+    assertThat(List.of(0, 1, 2))
+        .map(rank -> standby(world, Context.RESULTS_LOG, rank))
+        .map(host -> host.entriesRead.count(Context.RESULTS_LOG))
+        .containsExactly(3, 0, 0);
+  }
+}
