@@ -55,32 +55,6 @@ public final class Bits {
     return at + bytesOf(count, width);
   }
 
-  /**
-   * Lists the indexes of the values that are at least {@code least}, which is positive, and counts
-   * them. All values of a word are judged at once, by whether adding {@code 2^width - least}
-   * carries out of them.
-   */
-  static int listAtLeast(byte[] bytes, int at, int width, int count, long least, int[] indexes) {
-    if (least >>> width != 0) {
-      return 0;
-    }
-    int perWord = MAX_WIDTH / width;
-    long ones = ((1L << (perWord * width)) - 1) / ((1L << width) - 1);
-    long tops = ones << (width - 1);
-    long addend = ones * ((1L << width) - least);
-    int found = 0;
-    for (int first = 0, bit = 0; first < count; first += perWord, bit += perWord * width) {
-      long word = Words.get(bytes, at + (bit >>> 3)) >>> (bit & 7);
-      long sums = (word & ~tops) + (addend & ~tops);
-      long carries = ((word & addend) | ((word | addend) & sums)) & tops;
-      for (int index = first; carries != 0 && index < count; index++, carries >>>= width) {
-        indexes[found] = index;
-        found += (int) (carries >>> (width - 1)) & 1;
-      }
-    }
-    return found;
-  }
-
   /** Reads so many numbers of a column into the array, from this place on. */
   static void unpack(byte[] bytes, int at, int width, int count, long[] to, int from) {
     long mask = maskOf(width);
@@ -111,13 +85,5 @@ public final class Bits {
 
   public static long maskOf(int width) {
     return (1L << width) - 1;
-  }
-
-  /** Counts so many of a column's numbers, from this index on, by their values. */
-  public static void count(byte[] bytes, int at, int width, int index, int count, int[] counts) {
-    int mask = (int) maskOf(width);
-    for (int i = 0, bit = Byte.SIZE * at + index * width; i < count; i++, bit += width) {
-      counts[(int) from(bytes, bit) & mask]++;
-    }
   }
 }

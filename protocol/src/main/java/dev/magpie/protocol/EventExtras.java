@@ -10,21 +10,19 @@ final class EventExtras {
   final List<Labels> labels = new ArrayList<>();
   final List<@Nullable Amount> amounts = new ArrayList<>();
 
-  /** Events must come in order. */
   void set(int event, Labels eventLabels, @Nullable Amount amount) {
     if (!eventLabels.isEmpty()) {
-      put(labels, event, eventLabels, Labels.NONE);
+      while (labels.size() <= event) {
+        labels.add(Labels.NONE);
+      }
+      labels.set(event, eventLabels);
     }
     if (amount != null) {
-      put(amounts, event, amount, null);
+      while (amounts.size() <= event) {
+        amounts.add(null);
+      }
+      amounts.set(event, amount);
     }
-  }
-
-  private static <T extends @Nullable Object> void put(List<T> all, int event, T value, T none) {
-    while (all.size() <= event) {
-      all.add(none);
-    }
-    all.set(event, value);
   }
 
   @Nullable Amount amountOf(int event) {

@@ -3,8 +3,8 @@ package dev.magpie.protocol;
 import java.util.Arrays;
 
 /**
- * All of a batch's events but their merchants, as columns of {@link Bits}. The log holds these very
- * bytes, and a reader decodes only the columns that it needs. Immutable.
+ * All of a batch's events but their merchants, as columns of {@link Bits}. Logs before format 11
+ * hold these very bytes, and a reader decodes only the columns that it needs. Immutable.
  *
  * <pre>
  * numbers = firstMs leastStep latencyWidth regionWidth stepWidth flaggedCount
@@ -147,43 +147,8 @@ public final class EventNumbers {
     Bits.unpack(bytes, regionsAt, regionWidth, size, regions, 0);
   }
 
-  /** Lists the events that took at least so long, which is positive, and counts them. */
-  public int listSlow(long leastUs, int[] events) {
-    return Bits.listAtLeast(bytes, latenciesAt, latencyWidth, size, leastUs, events);
-  }
-
   public void readLatencies(long[] latenciesUs, int at) {
     Bits.unpack(bytes, latenciesAt, latencyWidth, size, latenciesUs, at);
-  }
-
-  /**
-   * Of the events in {@code [from, to)}, picks the latencies of those that have the region's index
-   * of the event {@code like}, and took at most so long. It lists the indexes of the others, among
-   * which are all whose latency fits no int.
-   *
-   * @return how many it has picked
-   */
-  public int pickLatencies(int from, int to, int like, long mostUs, int[] picked, int[] others) {
-    long most = Math.min(mostUs, Integer.MAX_VALUE);
-    long region = regionIndex(like);
-    int left = 0;
-    // The JIT would read a field again after each word.
-    byte[] in = bytes;
-    int latencyStep = latencyWidth;
-    int regionStep = regionWidth;
-    long latencyMask = Bits.maskOf(latencyWidth);
-    long regionMask = Bits.maskOf(regionWidth);
-    int latencyBit = Byte.SIZE * latenciesAt + from * latencyWidth;
-    int regionBit = Byte.SIZE * regionsAt + from * regionWidth;
-    // Which is which is as good as random, so there is no branch on it.
-    for (int i = from; i < to; i++, latencyBit += latencyStep, regionBit += regionStep) {
-      long latencyUs = Bits.from(in, latencyBit) & latencyMask;
-      long difference = (Bits.from(in, regionBit) & regionMask) ^ region;
-      picked[i - from - left] = (int) latencyUs;
-      others[left] = i;
-      left += (int) (((most - latencyUs) | -difference) >>> 63);
-    }
-    return to - from - left;
   }
 
   /** How many events have flags. */

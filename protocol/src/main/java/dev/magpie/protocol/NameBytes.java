@@ -34,7 +34,7 @@ final class NameBytes {
     } else {
       hash = foldUnusual(bytes, offset, length);
     }
-    return (int) (Words.fold(hash, THIRD_SEED + length) * GOLDEN_RATIO >>> Integer.SIZE);
+    return (int) ((Words.fold(hash, THIRD_SEED + length) * GOLDEN_RATIO) >>> Integer.SIZE);
   }
 
   private static long foldUnusual(byte[] bytes, int offset, int length) {

@@ -79,7 +79,8 @@ final class NumberColumn {
       long widths = classes - SINGLE_CLASS * marks;
       singleCount += Long.bitCount(marks);
       // At most 16 * 14, so the sum fits the top byte.
-      extraBits += (int) (((widths & LOW_HALVES) + (widths >>> 4 & LOW_HALVES)) * BYTE_ONES >>> 56);
+      long pairs = (widths & LOW_HALVES) + (widths >>> 4 & LOW_HALVES);
+      extraBits += (int) ((pairs * BYTE_ONES) >>> 56);
     }
     singles = singleCount;
     extraAt = in.take(Bits.bytesOf(extraBits, 1));
@@ -202,7 +203,7 @@ final class NumberColumn {
   }
 
   private static void readPair(int classes, long extra, long single, int[] to, int event) {
-    long halves = (extra & 0xFFFF) | extra * SECOND_LIFTS[classes] & ~0xFFFF_FFFFL;
+    long halves = (extra & 0xFFFF) | ((extra * SECOND_LIFTS[classes]) & ~0xFFFF_FFFFL);
     long numbers = (halves & MASKS[classes]) + FIRSTS[classes] + (single & SINGLE_MASKS[classes]);
     to[event] = (int) numbers;
     to[event + 1] = (int) (numbers >>> Integer.SIZE);

@@ -169,7 +169,7 @@ final class RiceColumn {
     for (int i = 0, at = unaryAt, next = 0; i < count; at += Long.BYTES, next -= Long.SIZE) {
       for (long word = Words.get(bytes, at); word != 0 && i < count; word &= word - 1, i++) {
         int one = Long.numberOfTrailingZeros(word);
-        int lowBits = (int) (Words.get(bytes, lowAt + (i * k >>> 3)) >>> (i * k & 7)) & mask;
+        int lowBits = (int) (Words.get(bytes, lowAt + ((i * k) >>> 3)) >>> ((i * k) & 7)) & mask;
         to[i] = base + ((one - next) << k | lowBits);
         next = one + 1;
       }

@@ -127,7 +127,7 @@ final class SpeltNames {
       return Words.get(bytes, restsAt + place);
     }
     long packed = Long.reverseBytes(Words.get(bytes, restsAt + (place >>> 1)));
-    long digits = packed << 4 * (place & 1) >>> Integer.SIZE;
+    long digits = (packed << (4 * (place & 1))) >>> Integer.SIZE;
     digits = (digits | digits << 16) & 0x0000_FFFF_0000_FFFFL;
     digits = (digits | digits << 8) & 0x00FF_00FF_00FF_00FFL;
     return Words.hexDigits(Long.reverseBytes((digits | digits << 4) & LOW_HALVES));
