@@ -42,6 +42,9 @@ public final class WindowShares {
   private final Set<String> refused = new HashSet<>();
   private final Map<String, Long> keptFor = new HashMap<>();
   private int entries;
+  // The estimates leave out what a window needs in any case, which is borne in proportion. This is
+  // what they were last multiplied by since the seal.
+  private double scale = 1;
 
   /** A token that is alone leaves an eighth of the allowance, and a source about a third. */
   private static FairShare newShare() {
@@ -51,8 +54,7 @@ public final class WindowShares {
   /** {@code sealedBytes} is about to be free, and counts towards what is kept for other tokens. */
   public boolean allows(Batch batch, long bytes, long free, long openBytes, long sealedBytes) {
     String token = batch.retryInfo().token();
-    // The estimates leave out what a window needs in any case, which is borne in proportion.
-    double scale = (double) openBytes / Math.max(1, open.total());
+    scale = (double) openBytes / Math.max(1, open.total());
     // A token that is new makes the equal parts smaller.
     int tokens = keptFor.size() + (keptFor.containsKey(token) ? 0 : 1);
     long kept = 0;
@@ -103,10 +105,11 @@ public final class WindowShares {
     last.tokens().forEach(tokens::add);
     keptFor.clear();
     for (String token : tokens) {
-      long wanted = refused.contains(token) ? allowance : last.heldBy(token) * 3 / 2;
+      long wanted = refused.contains(token) ? allowance : (long) (scale * last.heldBy(token) * 3 / 2);
       keptFor.put(token, Math.min(wanted, allowance / tokens.size()));
     }
     refused.clear();
+    scale = 1;
   }
 
   public long heapBytes() {
