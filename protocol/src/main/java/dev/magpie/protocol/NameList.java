@@ -43,6 +43,8 @@ public final class NameList {
   private final List<Labels> tuples;
   private final byte[] text;
   private final int[] merchants;
+  // A node asks for it at each batch.
+  private final long heapBytes;
   // Made on first use. Threads may race to make it, since all its fields are final.
   private @Nullable NameIndex index;
 
@@ -58,6 +60,7 @@ public final class NameList {
     this.tuples = List.copyOf(tuples);
     this.text = text;
     this.merchants = merchants;
+    this.heapBytes = measure();
   }
 
   /** The id must not be {@link #NO_ID}, nor that of any list with other content. */
@@ -254,6 +257,10 @@ public final class NameList {
 
   /** An upper bound on what it holds on the heap, with its index. */
   public long heapBytes() {
+    return heapBytes;
+  }
+
+  private long measure() {
     long bytes = 512L + text.length;
     bytes += (long) Integer.BYTES * (merchants.length + NameIndex.slotsFor(merchants.length));
     bytes += pieces.stream().mapToLong(piece -> 64L + piece.bytes().length).sum();

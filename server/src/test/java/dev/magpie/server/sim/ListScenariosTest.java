@@ -10,6 +10,7 @@ import dev.magpie.server.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,37 @@ class ListScenariosTest {
       first.get(1).eventsInBatch *= 2;
       world.await("the first is retired", 6, () -> world.live().size() == 2);
       first.get(0).eventsInBatch = first.get(1).eventsInBatch;
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void listsThatKeepChangingSurviveRandomFaults(long seed) {
+    World world = new World(100 + seed);
+    world.addAudience("a");
+    world.await("all have a list", 8, () -> world.allHave("-0"));
+    for (long ms = 0; ms < 15_000; ms += 5000) {
+      long first = 100 + ms;
+      world.scheduler.after(ms, () -> world.senders.forEach(sender -> sender.shiftTo(first)));
+    }
+    // It keeps to its first list until that is retired.
+    world.senders.get(0).takesPieces = false;
+    new Nemesis(world.sim).rage(15_000);
+    world.finish();
+  }
+
+  @Test
+  void aShiftBetweenTheSampleAndItsTestDelaysTheListOnlyBriefly() {
+    for (long shiftMs = 1500; shiftMs <= 3000; shiftMs += 250) {
+      World world = new World(6);
+      world.addAudience("a");
+      world.scheduler.runFor(shiftMs);
+      world.senders.forEach(sender -> sender.shiftTo(100));
+      world.await("all have a list", 6, () -> world.allHave("-100"));
     }
   }
 

@@ -63,7 +63,8 @@ final class Audience {
     bestWorth = worth;
     triedEvents = eventsInWindow;
     uselessWindows = worth > 0 ? 0 : uselessWindows;
-    windowsToTrial = worth > 0 ? TRIAL_PAUSE : TRIAL_PAUSE_WITHOUT_LIST;
+    // The traffic may have shifted between the sample and the test, so the first pauses are short.
+    windowsToTrial = worth > 0 ? TRIAL_PAUSE : Math.min(uselessWindows, TRIAL_PAUSE_WITHOUT_LIST);
   }
 
   /** Returns whether its list is still worth having. */
