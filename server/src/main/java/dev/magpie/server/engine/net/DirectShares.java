@@ -24,6 +24,11 @@ public record DirectShares(long directBytes) {
     return directBytes / 8;
   }
 
+  /** For the entries that a node sends and stores in one beat. More are possible, but dearer. */
+  public int beat() {
+    return (int) Math.max(4 << 20, Math.min(32 << 20, directBytes / 64));
+  }
+
   /** For the entries that wait for one storage node. Those that go to several are held once. */
   public int entries() {
     return (int) Math.min(MOST_OF_A_CONNECTION, directBytes / 8);

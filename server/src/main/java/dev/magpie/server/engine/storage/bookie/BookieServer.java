@@ -2,12 +2,12 @@ package dev.magpie.server.engine.storage.bookie;
 
 import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.net.EventLoops;
+import dev.magpie.server.engine.storage.fleet.AppendBuffers;
 import dev.magpie.server.engine.storage.fleet.BookieConnections;
 import dev.magpie.server.engine.storage.fleet.BookieFrames;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Received;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -38,7 +38,7 @@ final class BookieServer implements AutoCloseable {
   }
 
   private void setUp(Channel channel) {
-    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+    channel.config().setAllocator(AppendBuffers.POOL);
     // What a node sends in one beat is then read at once, and need not be pieced together.
     channel
         .config()

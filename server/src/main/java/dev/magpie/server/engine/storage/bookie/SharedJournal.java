@@ -6,8 +6,8 @@ import static dev.magpie.server.engine.storage.bookie.JournalRecord.HEADER_BYTES
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.magpie.server.contracts.runtime.Threads;
+import dev.magpie.server.engine.storage.fleet.AppendBuffers;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedJournal implements StoreJournal {
   // The entries of a beat come from several nodes, within about this time.
   private static final long GROUP_WAIT_NANOS = 2_000_000;
+  private static final int BUFFER_STEP_BYTES = 1 << 20;
   // Not zeros, which a replay takes for the trace of a power cut.
   private static final byte[] PADDING = new byte[BLOCK_BYTES];
 
@@ -69,8 +70,7 @@ final class SharedJournal implements StoreJournal {
   // Guarded by this, which is never held over I/O. The buffer's readable bytes belong to the last
   // group, and begin on a block's boundary both in memory and in the file.
   private final Deque<Group> groups = new ArrayDeque<>();
-  private final BlockBuffers buffers = new BlockBuffers();
-  private ByteBuf buffer = buffers.take(BLOCK_BYTES);
+  private ByteBuf buffer = alignedBuffer(BLOCK_BYTES);
   private long file;
   private int offset;
   private boolean closed;
@@ -108,7 +108,7 @@ final class SharedJournal implements StoreJournal {
     int size = HEADER_BYTES + header.entryBytes();
     makeRoom(size);
     // An entry that waits for its ledger's file must not keep the whole buffer from being reused.
-    ByteBuf copy = header.stays() ? null : PooledByteBufAllocator.DEFAULT.directBuffer(size);
+    ByteBuf copy = header.stays() ? null : AppendBuffers.POOL.directBuffer(size);
     if (groups.isEmpty() || groups.getLast().file != file) {
       groups.add(new Group(file));
       notifyAll();
@@ -155,7 +155,6 @@ final class SharedJournal implements StoreJournal {
       groups.forEach(group -> group.blocks.forEach(ByteBuf::release));
       groups.clear();
       buffer.release();
-      buffers.clear();
       buffer = Unpooled.EMPTY_BUFFER;
       notifyAll();
     }
@@ -165,11 +164,20 @@ final class SharedJournal implements StoreJournal {
   private void makeRoom(int size) {
     leaveFileAt(disk.fileMegabytes() << 20);
     if (buffer.writableBytes() < size + BLOCK_BYTES) {
-      ByteBuf fresh = buffers.take(size + BLOCK_BYTES);
+      ByteBuf fresh = alignedBuffer(size + BLOCK_BYTES);
       endBlocks();
-      buffers.giveBack(buffer);
+      buffer.release();
       buffer = fresh;
     }
+  }
+
+  /** An empty one with room for so many bytes, which begins on a block's boundary in memory. */
+  private static ByteBuf alignedBuffer(int bytes) {
+    int capacity =
+        (bytes + BLOCK_BYTES + BUFFER_STEP_BYTES - 1) / BUFFER_STEP_BYTES * BUFFER_STEP_BYTES;
+    ByteBuf fresh = AppendBuffers.POOL.directBuffer(capacity, capacity);
+    int start = Math.floorMod(-fresh.nioBuffer(0, 1).alignmentOffset(0, BLOCK_BYTES), BLOCK_BYTES);
+    return fresh.setIndex(start, start);
   }
 
   private void leaveFileAt(int fileBytes) {

@@ -16,7 +16,6 @@ import dev.magpie.server.engine.storage.fleet.Fleet.Report;
 import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import dev.magpie.server.engine.storage.manifest.ManifestTail;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -271,7 +270,7 @@ public final class BookieConnections implements Bookies {
     if (entry != lastEntry) {
       ByteBuf bytes;
       try {
-        bytes = entry.writeTo(PooledByteBufAllocator.DEFAULT.directBuffer(entry.size()));
+        bytes = entry.writeTo(AppendBuffers.POOL.directBuffer(entry.size()));
       } catch (OutOfMemoryError e) {
         return null;
       }
