@@ -392,7 +392,8 @@ public final class Disk implements AutoCloseable {
   }
 
   private LongStream sizesIn(File file) {
-    File[] children = file.listFiles();
+    // Only files have an ending, and asking one for its children costs more than its size does.
+    File[] children = file.getName().contains(".") ? null : file.listFiles();
     return children == null
         ? LongStream.of(sizeOf(file))
         : Stream.of(children).flatMapToLong(this::sizesIn);

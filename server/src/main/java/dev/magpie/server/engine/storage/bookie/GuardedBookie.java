@@ -224,7 +224,14 @@ final class GuardedBookie implements LocalStore {
 
   @Override
   public int check(long ledger, long entryId) throws IOException {
-    ByteBuf entry = readIntact(ledger, entryId);
+    try (OpenFiles open = new OpenFiles()) {
+      return check(ledger, entryId, open);
+    }
+  }
+
+  @Override
+  public int check(long ledger, long entryId, OpenFiles open) throws IOException {
+    ByteBuf entry = readIntact(ledger, entryId, open);
     if (entry == null) {
       return -1;
     }
@@ -366,8 +373,15 @@ final class GuardedBookie implements LocalStore {
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */
   private @Nullable ByteBuf readIntact(long ledger, long entryId) throws IOException {
+    try (OpenFiles open = new OpenFiles()) {
+      return readIntact(ledger, entryId, open);
+    }
+  }
+
+  private @Nullable ByteBuf readIntact(long ledger, long entryId, OpenFiles open)
+      throws IOException {
     try {
-      return store.read(ledger, entryId);
+      return store.read(ledger, entryId, open);
     } catch (DamagedException e) {
       return null;
     }

@@ -23,6 +23,11 @@ public interface LocalStore {
   /** The size of the entry on this disk, {@link #TOMBSTONE}, or -1 if it is missing or damaged. */
   int check(long ledger, long entryId) throws IOException;
 
+  /** The same for one of a row. */
+  default int check(long ledger, long entryId, OpenFiles open) throws IOException {
+    return check(ledger, entryId);
+  }
+
   /** The entry or tombstone on this disk, or null if it is missing or damaged. */
   @Nullable LedgerEntry read(long ledger, long entryId) throws IOException;
 

@@ -74,6 +74,7 @@ final class OwnCopies {
   private final Loop loop;
   private final long startedMs;
   private final Scrubber scrubber;
+  private final OpenFiles scrubbed = new OpenFiles();
   private final TombstoneSearch tombstones;
 
   // By ledger: its entries below this id are known to be intact and synced here.
@@ -98,7 +99,7 @@ final class OwnCopies {
     this.threads = threads;
     this.loop = threads.loop();
     this.startedMs = loop.nowMs();
-    this.scrubber = new Scrubber(disk::check, 0);
+    this.scrubber = new Scrubber((ledger, entry) -> disk.check(ledger, entry, scrubbed), 0);
     this.tombstones = new TombstoneSearch(fleet, store.health());
   }
 
@@ -341,7 +342,12 @@ final class OwnCopies {
     openLedgers.forEach(ledger -> whole.put(ledger, guard.takenInARow(ledger)));
     whole.values().removeIf(entries -> entries == 0);
     return threads
-        .onDisk(() -> scrubber.step(whole, disk.storedBytes(), loop.nowMs() - startedMs))
+        .onDisk(
+            () -> {
+              try (scrubbed) {
+                return scrubber.step(whole, disk.storedBytes(), loop.nowMs() - startedMs);
+              }
+            })
         .thenAcceptAsync(
             damaged ->
                 damaged.forEach(
