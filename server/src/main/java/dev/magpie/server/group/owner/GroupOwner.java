@@ -337,10 +337,14 @@ final class GroupOwner {
 
   private void saveAtFlush() {
     if (serving.isDone()) {
-      boolean busy = inbox.waiting() > 1;
-      serving.join().saver.saveWaiting();
-      serving.join().sealWhatIsDue();
-      if (busy) {
+      int waiting = inbox.waiting();
+      Serving group = serving.join();
+      boolean skips = context.currentWindow() <= group.state.oldestOpen() && timer.skipsFlush(waiting);
+      if (!skips) {
+        group.saver.saveWaiting();
+        group.sealWhatIsDue();
+      }
+      if (skips || waiting > 1) {
         // Or the next batch would wake this thread only to have it set this timer.
         timer.schedule();
       }

@@ -12,11 +12,19 @@ final class SaveTimer {
    */
   private static final long EARLY_MS = 2;
 
+  /** With so many batches in an entry, more are sure to come. */
+  private static final int CROWD = 8;
+
+  /** One batch in so many may have to wait for a second flush. */
+  private static final int FEW = 64;
+
   private final Context context;
   private final OwnerTerm term;
   private final Runnable save;
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private volatile long lastAppendMs;
+  // How many batches the last flush took. It belongs to the loop.
+  private int flushed;
 
   SaveTimer(Context context, OwnerTerm term, Runnable save) {
     this.context = context;
@@ -27,6 +35,19 @@ final class SaveTimer {
 
   void noteAppend() {
     lastAppendMs = term.loop().nowMs();
+  }
+
+  /**
+   * Whether to leave this flush out, with so many batches waiting. Clients aim at every other one,
+   * and the few that miss it are not worth an entry. Call on the loop.
+   */
+  boolean skipsFlush(int waiting) {
+    if (flushed >= CROWD && waiting * FEW <= flushed && !FlushSchedule.isAimedAt(context.timeMs())) {
+      noteAppend();
+      return true;
+    }
+    flushed = waiting;
+    return false;
   }
 
   void schedule() {
