@@ -241,6 +241,48 @@ class SenderTest {
   }
 
   @Test
+  void aFleetFindsTheMomentBeforeTheBeatAndFindsItAgainWhenTheClocksPart() {
+    int[] byBeat = new int[5];
+    for (int seed = 0; seed < 200; seed++) {
+      World world = new World(seed, 500);
+      world.a.flushEveryMs = 50;
+      for (long driftMs : new long[] {0, 37}) {
+        world.host.clusterAheadMs += driftMs;
+        world.load(9000);
+        long arrivalMs = lastArrivalMs(world) + world.host.clusterAheadMs;
+        assertThat(Math.floorMod(-arrivalMs, 100)).as("ms before the beat").isBetween(0, 23);
+        world.load(1000);
+      }
+      byBeat[(int) (lastArrivalMs(world) % 500 / 100)]++;
+      List<Long> times = world.host.stored.values().stream().map(s -> s.atMs()).toList();
+      for (int i = 1; i < times.size(); i++) {
+        assertThat(times.get(i) - times.get(i - 1)).isLessThanOrEqualTo(550);
+      }
+    }
+    assertThat(IntStream.of(byBeat)).allMatch(clients -> clients > 20 && clients < 60);
+  }
+
+  @Test
+  void aDistantClientDoesNotKeepMissingTheBeat() {
+    World world = new World(1, 500);
+    world.a.flushEveryMs = 50;
+    world.a.roundTripMs = 30;
+    world.load(120_000);
+
+    assertThat(
+            world.host.stored.values().stream()
+                .mapToLong(s -> Math.floorMod(-s.atMs() - world.host.clusterAheadMs, 50))
+                .average()
+                .orElseThrow())
+        .as("the mean wait for a flush")
+        .isLessThan(30);
+  }
+
+  private static long lastArrivalMs(World world) {
+    return world.host.stored.values().stream().mapToLong(s -> s.atMs()).max().orElseThrow();
+  }
+
+  @Test
   void eventsThatAreRecordedAfterTheirWindowsEndDoNotWaitForTheInterval() {
     for (int lagMs = 40; lagMs <= 350; lagMs += 10) {
       World world = new World(lagMs, 5_000);

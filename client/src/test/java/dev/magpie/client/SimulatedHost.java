@@ -42,6 +42,8 @@ final class SimulatedHost implements Host {
     Function<Batch, @Nullable Refusal> refuse = batch -> null;
     int form = Batch.CODED_FORM;
     int wishedIntervalMs;
+    // If positive, it saves only at multiples of this, and tells the time in its receipts.
+    long flushEveryMs;
     // Each receipt carries its next piece.
     NameList offered = NameList.NONE;
     int connections;
@@ -206,9 +208,18 @@ final class SimulatedHost implements Host {
       }
       Receipt receipt = new Receipt(batch.size(), List.of());
       List<ListPiece> pieces = nextPiece(node.offered, batch.heldList());
+      long arrivalMs = clusterTimeMs() + node.roundTripMs / 2;
+      boolean flushes = node.flushEveryMs > 0;
+      long takesMs = node.saveMs + (flushes ? Math.floorMod(-arrivalMs, node.flushEveryMs) : 0);
       reply(
-          node.roundTripMs + node.saveMs,
-          new Reply.Saved(sequence, receipt, node.hint, 0, node.wishedIntervalMs, pieces));
+          node.roundTripMs + takesMs,
+          new Reply.Saved(
+              sequence,
+              receipt,
+              node.hint,
+              flushes ? arrivalMs + takesMs : 0,
+              node.wishedIntervalMs,
+              pieces));
     }
 
     private static List<ListPiece> nextPiece(NameList offered, @Nullable ListProgress held) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -105,6 +106,9 @@ final class Model {
 
   /** Is told the first window that each seal of any group closes, and the first that it leaves. */
   BiConsumer<Long, Long> onSeal = (first, below) -> {};
+
+  /** Hears of the log of each entry that becomes durable. */
+  Consumer<String> onEntry = log -> {};
 
   /** If so, the windows just before the first count as lost. */
   boolean restoresAnOldBackup;
@@ -274,6 +278,7 @@ final class Model {
   }
 
   void durable(String log, byte[] entry) {
+    onEntry.accept(log);
     if (log.equals(Context.SUMMARIES_LOG)) {
       summaries.add(UNSAVED);
     } else if (log.equals(Context.BLOCKS_LOG)) {

@@ -12,11 +12,16 @@ import java.nio.ByteBuffer;
 final class DirectWriter {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_QUICKACK = 12;
+  private static final long PROMPT_MS = 32;
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1024);
 
-  /** Returns how many of the bytes the socket has taken, which may be none. */
-  int write(Socket socket, byte[] bytes) {
+  /**
+   * Returns how many of the bytes the socket has taken, which may be none.
+   *
+   * @param tookMs since the request was read
+   */
+  int write(Socket socket, byte[] bytes, long tookMs) {
     if (bytes.length > buffer.capacity() || !socket.isOpen()) {
       return 0;
     }
@@ -26,7 +31,9 @@ final class DirectWriter {
       // After one answer that took over 40 ms, Linux would acknowledge the next request in a packet
       // of its own, and not wait for that one's answer. See
       // journal/measurements/packets-and-bytes.md.
-      socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
+      if (tookMs > PROMPT_MS) {
+        socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
+      }
     } catch (IOException broken) {
       // The channel's own read or write fails too, and closes it.
     }

@@ -339,7 +339,8 @@ final class GroupOwner {
     if (serving.isDone()) {
       int waiting = inbox.waiting();
       Serving group = serving.join();
-      boolean skips = context.currentWindow() <= group.state.oldestOpen() && timer.skipsFlush(waiting);
+      boolean skips =
+          context.currentWindow() <= group.state.oldestOpen() && timer.skipsFlush(waiting);
       if (!skips) {
         group.saver.saveWaiting();
         group.sealWhatIsDue();

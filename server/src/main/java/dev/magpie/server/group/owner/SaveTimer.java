@@ -42,7 +42,9 @@ final class SaveTimer {
    * and the few that miss it are not worth an entry. Call on the loop.
    */
   boolean skipsFlush(int waiting) {
-    if (flushed >= CROWD && waiting * FEW <= flushed && !FlushSchedule.isAimedAt(context.timeMs())) {
+    if (flushed >= CROWD
+        && waiting * FEW <= flushed
+        && !FlushSchedule.isAimedAt(context.timeMs())) {
       noteAppend();
       return true;
     }
