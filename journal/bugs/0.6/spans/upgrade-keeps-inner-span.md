@@ -7,17 +7,18 @@ Status: fixed in 0.6. A node hands on an export's outer spans before its inner o
 ## Cause
 
 It was a new fault. 0.5.0 drops the inner span when it reads the export. A node of 0.6 hands on both, in the export's order, and an SDK writes the inner one first since it ends first.
-An owner of 0.5.0 keeps the first span of a request. It lets an outer one take its place only if it has *held* it, which it does for a span whose marks say that its parent is or may be local.
-`PairingMarks` never says "may be", so a span without `flags` was not held. Nor is any span held where a source's shards lie in several groups.
+An owner of 0.5.0 keeps the first span of a request. It lets an outer one take its place only if an *earlier batch* has left it held: its `HeldSpans.Changes.find` does not see the batch's own spans, since 0.5.0 never put both into one.
+
+We first blamed `PairingMarks`, which does not ask that owner to hold a span without `flags`. But with the fix taken out, the test below failed for spans with `flags` too.
 
 The event was marked as doubtful, so the counts' bounds held. The outer span's latency and status were lost.
 
 ## Fix
 
 `SpanReader` hands on the spans that are not inner, and then the inner ones from last to first, which is from the outside in. An owner of 0.6 judges each span alone, so only their order in a replay changes.
-To set the missing mark would not have helped the layouts that hold nothing, and the outer span would have kept the inner one's doubt.
 
-While 0.5.0 owns the group, the inner span can still stand if it reaches the group in an earlier batch: in another export, or with another region than the outer one.
+While 0.5.0 owns the group, an inner span that reaches it in an earlier batch can still stand, as doubtful: one from another export, or with another region than the outer one.
+That happens if it has no `flags`, for want of that mark, and in the cases that 0.5.0 documents.
 
 ## Test
 
