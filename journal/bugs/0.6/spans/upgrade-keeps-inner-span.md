@@ -17,8 +17,9 @@ The event was marked as doubtful, so the counts' bounds held. The outer span's l
 
 `SpanReader` hands on the spans that are not inner, and then the inner ones from last to first, which is from the outside in. An owner of 0.6 judges each span alone, so only their order in a replay changes.
 
-While 0.5.0 owns the group, an inner span that reaches it in an earlier batch can still stand, as doubtful: one from another export, or with another region than the outer one.
-That happens if it has no `flags`, for want of that mark, and in the cases that 0.5.0 documents.
+While 0.5.0 owns the group, an inner span that reaches it in an earlier batch can still stand: one from another export, or with another region than the outer one.
+That happens if it has no `flags`, for want of that mark, and in the cases that 0.5.0 documents. One without `flags` that comes in its own export is not doubtful either.
+To set the mark would mend the first case, and has not been tried.
 
 ## Test
 
