@@ -251,6 +251,16 @@ public final class Contribution {
         new Answer.Tree(settings.latencyShape().name(), latencies.depth()));
   }
 
+  /**
+   * Whether the top is certain, and no count in it is 1% wide. If not, a second round may help. It
+   * speaks of the events that are counted, whatever requests they are.
+   */
+  public boolean settles(int topK) {
+    return counters().top(topK).entries().stream()
+        .allMatch(
+            line -> line.certain() && line.upper() - line.lower() <= (line.lower() - 1) / 100);
+  }
+
   /** Any merchant's bounds, given its column. */
   public KeyCount countOf(byte[] merchant, int column) {
     return counters().countOf(merchant, column);

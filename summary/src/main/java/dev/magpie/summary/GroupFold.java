@@ -65,11 +65,16 @@ public final class GroupFold {
   }
 
   /** The most that the cells of a group's latency recorders take, beyond {@link #reservedBytes}. */
-  public static long maxCellBytes(long events, long regions) {
-    long recorders = Math.min(regions, MAX_REGIONS_WITH_CELLS);
+  public static long maxCellBytes(int shards, long events, long regions) {
+    long recorders = Math.min(regions, mostWithCells(shards));
     return Math.min(
         recorders * LatencyRecorder.CELL_BYTES,
         events * (1 + LatencyRecorder.CELL_BYTES / LatencyRecorder.VALUES_BEFORE_CELLS));
+  }
+
+  /** A group of few shards has little memory. */
+  private static int mostWithCells(int shards) {
+    return Math.min(MAX_REGIONS_WITH_CELLS, 2 * shards);
   }
 
   /** Takes the latencies of the events that were counted by {@link #newRowCounts}. */
@@ -78,7 +83,7 @@ public final class GroupFold {
     if (recorder == null) {
       recorder =
           new LatencyRecorder(
-              settings.latency(), () -> ++regionsWithCells <= MAX_REGIONS_WITH_CELLS);
+              settings.latency(), () -> ++regionsWithCells <= mostWithCells(shards.size()));
       shared.put(ShardRecorder.wellFormed(name), recorder);
     }
     return recorder;

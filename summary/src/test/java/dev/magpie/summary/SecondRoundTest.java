@@ -68,6 +68,29 @@ class SecondRoundTest {
   }
 
   @Test
+  void isWantedIfAFloodLeavesACertainCountWideAndThenMakesItExact() {
+    FoldSettings settings = FoldSettings.of(4, 4);
+    List<ShardRecorder> shards = shardsOf(settings);
+    for (int i = 0; i < 8000; i++) {
+      shards.get(i % 4).add("once-" + i, "r", 1);
+    }
+    for (int i = 0; i < 300; i++) {
+      shards.get(0).add("large", "r", 1);
+    }
+    // Each of the three other shards may have cut one event of it.
+    Contribution first = rootOf(shards, settings);
+    Shortlist shortlist = shortlist(shards, settings, 300, 4096);
+    Contribution second = first.narrowed(shortlist, recount(shards, shortlist));
+
+    assertThat(first.answer(1).top()).allMatch(line -> line.certain() && line.upper() == 303);
+    assertThat(first.settles(1)).isFalse();
+    assertThat(second.answer(1).top()).allMatch(line -> line.upper() == 300);
+    assertThat(second.settles(1)).isTrue();
+    shards.get(0).add("large", "r", 1);
+    assertThat(rootOf(shards, settings).settles(1)).isTrue();
+  }
+
+  @Test
   void refusesAnswersThatLackAShardOrHaveOneTwice() {
     FoldSettings settings = FoldSettings.of(2, 2);
     List<ShardRecorder> shards = shardsOf(settings);

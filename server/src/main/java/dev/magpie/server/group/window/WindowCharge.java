@@ -174,7 +174,7 @@ public final class WindowCharge {
         + (sources + Long.signum(growth.events())) * SourceRoll.BYTES_EACH
         + suspectBytesWith(growth, regionCount)
         + latencyBytes
-        + GroupFold.maxCellBytes(events + growth.events(), regionCount)
+        + GroupFold.maxCellBytes(shards, events + growth.events(), regionCount)
         + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
         + Math.min(
             (events + growth.events()) * UNPACKED_VALUE_BYTES,

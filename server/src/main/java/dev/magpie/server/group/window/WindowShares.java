@@ -105,7 +105,8 @@ public final class WindowShares {
     last.tokens().forEach(tokens::add);
     keptFor.clear();
     for (String token : tokens) {
-      long wanted = refused.contains(token) ? allowance : (long) (scale * last.heldBy(token) * 3 / 2);
+      long wanted =
+          refused.contains(token) ? allowance : (long) (scale * last.heldBy(token) * 3 / 2);
       keptFor.put(token, Math.min(wanted, allowance / tokens.size()));
     }
     refused.clear();

@@ -446,7 +446,7 @@ public final class Publisher {
     List<WindowResult.Merchant> top = first.topMerchants();
     if (!context.settings().secondRound()
         || !first.complete()
-        || Results.isRanked(first, root.summaries())) {
+        || root.summaries().settles(WindowResult.TOP)) {
       return assessAndStore(first, root.summaries(), root);
     }
     return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).count())

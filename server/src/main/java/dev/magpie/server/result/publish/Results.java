@@ -78,13 +78,6 @@ public final class Results {
     return List.copyOf(lines);
   }
 
-  /** Whether the top is proven for the events that are counted, whatever requests they are. */
-  static boolean isRanked(WindowResult result, Contribution root) {
-    return result.sampledEvents() + result.doubtfulEvents() == 0
-        ? result.topMerchants().stream().allMatch(WindowResult.Merchant::certain)
-        : root.answer(WindowResult.TOP).top().stream().allMatch(KeyCount::certain);
-  }
-
   public static WindowResult.Percentile percentileOf(double q, Percentile found) {
     return new WindowResult.Percentile(q, found.value(), found.lower(), found.upper());
   }
