@@ -106,6 +106,20 @@ public final class CodedEvents {
     if (any && (options & SIGNED_STEPS) == 0 && steps.isSummable()) {
       earliestMs = firstMs;
       latestMs = firstMs + steps.sum();
+    } else if (any && steps.isSummable() && steps.sum() <= Integer.MAX_VALUE) {
+      // The usual disorder. Ints take half the time, and their least is found without a branch.
+      EventArrays memory = EventArrays.withRoomFor(size);
+      int[] signedSteps = memory.numbers;
+      steps.read(0, signedSteps, memory.highs);
+      int earliest = 0;
+      int latest = 0;
+      for (int i = 0, offset = 0, end = size - 1; i < end; i++) {
+        offset += (signedSteps[i] >>> 1) ^ -(signedSteps[i] & 1);
+        earliest = Math.min(earliest, offset);
+        latest = Math.max(latest, offset);
+      }
+      earliestMs = firstMs + earliest;
+      latestMs = firstMs + latest;
     } else {
       long[] timesMs = EventArrays.withRoomFor(size).timesMs;
       readTimes(timesMs);

@@ -20,6 +20,7 @@ final class EventArrays {
   final int[] numbers;
   final int[] hashes;
   final int[] places;
+  final byte[] highs;
   private byte[] text = {};
   private ByteSink sink = new ByteSink(0);
   private char[] slots = {};
@@ -30,7 +31,8 @@ final class EventArrays {
     regions = new long[room];
     spare = new long[room];
     flagged = new long[room];
-    numbers = new int[room + NumberColumn.SLACK];
+    numbers = new int[room + Math.max(NumberColumn.SLACK, RiceColumn.SLACK)];
+    highs = new byte[room + RiceColumn.SLACK];
     places = new int[room];
     hashes = new int[room + 1];
   }

@@ -176,9 +176,11 @@ final class NumberColumn {
   void read(int[] to) {
     int shift = repeated;
     readNumbers(to, DecodedEvents.OWN + 2 * shift);
-    for (int i = 0; shift > 0 && i < size; i++) {
+    int toOwn = DecodedEvents.OWN + shift;
+    // It is kept so simple that the JIT makes vectors of it.
+    for (int i = 0, end = shift == 0 ? 0 : size; i < end; i++) {
       int rank = to[i] - shift;
-      to[i] = rank + (rank >> 31 & (DecodedEvents.OWN + shift));
+      to[i] = rank + (rank >> 31 & toOwn);
     }
   }
 

@@ -102,9 +102,43 @@ final class SpeltNames {
     }
     long prefix = Words.get(bytes, prefixAt);
     long morePrefix = prefixLength > Long.BYTES ? Words.get(bytes, prefixAt + Long.BYTES) : 0;
+    if (isHex && lengthWidth == 0 && leastLength % 2 == 0) {
+      readEvenDigits(prefix, morePrefix, text, from);
+    } else {
+      readAny(prefix, morePrefix, text, from);
+    }
+    for (int i = 0, at = from, end = count; i < end; i++) {
+      int length = prefixLength + (lengthWidth == 0 ? leastLength : restLengthOf(i));
+      names[firstName + i] = Slice.of(at, length);
+      at += length;
+    }
+  }
+
+  /** For the usual ids, whose digits all begin on a byte. One word has 16 of them. */
+  private void readEvenDigits(long prefix, long morePrefix, byte[] text, int from) {
+    // The JIT would read a field again after each store.
+    byte[] in = bytes;
+    int before = prefixLength;
+    int length = leastLength;
+    for (int left = count, at = from, read = restsAt; left > 0; left--) {
+      Words.set(text, at, prefix);
+      Words.set(text, at + Long.BYTES, morePrefix);
+      at += before;
+      int done = 0;
+      do {
+        long packed = Words.get(in, read + (done >>> 1));
+        Words.set(text, at + done, digitsOf(packed & 0xFFFF_FFFFL));
+        Words.set(text, at + done + Long.BYTES, digitsOf(packed >>> Integer.SIZE));
+        done += 2 * Long.BYTES;
+      } while (done < length);
+      at += length;
+      read += length >>> 1;
+    }
+  }
+
+  private void readAny(long prefix, long morePrefix, byte[] text, int from) {
     for (int i = 0, at = from, read = 0; i < count; i++) {
-      int length = lengthWidth == 0 ? leastLength : restLengthOf(i);
-      names[firstName + i] = Slice.of(at, prefixLength + length);
+      int length = restLengthOf(i);
       Words.set(text, at, prefix);
       Words.set(text, at + Long.BYTES, morePrefix);
       at += prefixLength;
@@ -127,10 +161,14 @@ final class SpeltNames {
       return Words.get(bytes, restsAt + place);
     }
     long packed = Long.reverseBytes(Words.get(bytes, restsAt + (place >>> 1)));
-    long digits = (packed << (4 * (place & 1))) >>> Integer.SIZE;
-    digits = (digits | digits << 16) & 0x0000_FFFF_0000_FFFFL;
-    digits = (digits | digits << 8) & 0x00FF_00FF_00FF_00FFL;
-    return Words.hexDigits(Long.reverseBytes((digits | digits << 4) & LOW_HALVES));
+    return digitsOf(Long.reverseBytes(packed << (4 * (place & 1))) & 0xFFFF_FFFFL);
+  }
+
+  /** The eight digits in four bytes. */
+  private static long digitsOf(long packed) {
+    long spread = (packed | packed << 16) & 0x0000_FFFF_0000_FFFFL;
+    spread = (spread | spread << 8) & 0x00FF_00FF_00FF_00FFL;
+    return Words.hexDigits((spread >>> 4 | spread << 8) & LOW_HALVES);
   }
 
   /** Writes the first so many names, each a {@link Slice} of the text. */
