@@ -5,6 +5,7 @@
  * <ol>
  *   <li>{@code owner} runs a group for one term, and saves its batches.
  *   <li>{@code closing} decides when a window closes, and writes its seal.
+ *   <li>{@code lists} makes the lists of frequent names, and ships them to senders.
  *   <li>{@code state} is what the log implies, and replays it.
  *   <li>{@code window} summarises the events of one window.
  *   <li>{@code senders} knows how far each sender has come.

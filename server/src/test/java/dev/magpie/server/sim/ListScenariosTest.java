@@ -7,6 +7,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.server.Context;
+import dev.magpie.server.group.lists.ListShelf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -30,8 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ListScenariosTest {
   private static final long WINDOW_MS = 1000;
   private static final Layout LAYOUT = new Layout(WINDOW_MS, 4, 2, 2);
-  private static final String LOG =
-      Context.groupLog(LAYOUT.groupOf(LAYOUT.rowStartOf(ListedSender.SOURCE)));
+  private static final int GROUP = LAYOUT.groupOf(LAYOUT.rowStartOf(ListedSender.SOURCE));
+  private static final String LOG = Context.groupLog(GROUP);
 
   enum Step {
     SAMPLED,
@@ -83,6 +84,15 @@ class ListScenariosTest {
         scheduler.runFor(1);
       }
       assertThat(condition.getAsBoolean()).as(what).isTrue();
+    }
+
+    List<ListShelf.Offer> offersOf(Host owner) {
+      List<ListShelf.Offers> answers = new ArrayList<>();
+      ListShelf.Query query = new ListShelf.Query(GROUP, List.of());
+      sim.calls.ask(
+          owner, core -> core.context().askOwner(LOG, query, 500), answers::add, refusal -> {});
+      await("the owner answers", 1, () -> !answers.isEmpty());
+      return answers.get(0).offers();
     }
 
     void flood() {
@@ -210,6 +220,21 @@ class ListScenariosTest {
   }
 
   @Test
+  void anOwnerOffersAListOnlyOnceItIsDurable() {
+    World world = new World(8);
+    world.addAudience("a");
+    Host owner = world.sim.ownerOf(LOG);
+    owner.logDelayMs = 100;
+    owner.slowLogs.lastFor(6 * WINDOW_MS);
+    world.await("a list is appended", 6, () -> owner.listsAppended > 0);
+
+    assertThat(world.offersOf(owner)).isEmpty();
+    assertThat(world.live()).isEmpty();
+    world.scheduler.runFor(WINDOW_MS / 2);
+    assertThat(world.offersOf(owner)).hasSize(1);
+  }
+
+  @Test
   void aSteadyAudienceHasOneListSoonAndKeepsItThroughTakeovers() {
     World world = new World(1);
     world.addAudience("a");
@@ -237,6 +262,20 @@ class ListScenariosTest {
 
     world.senders.forEach(sender -> sender.shiftTo(0));
     world.await("a list comes after the flood", 12, () -> world.allHave("-0"));
+    world.finish();
+  }
+
+  @Test
+  void aListThatCoversLittleIsNoReasonToWaitLongForABetterOne() {
+    World world = new World(7);
+    world.addAudience("a");
+    Scheduler dice = world.scheduler;
+    world.senders.forEach(
+        one -> one.merchants = () -> dice.chance(0.08) ? 0 : dice.between(1000, 1L << 50));
+    world.await("all have a list", 6, () -> world.allHave("-0"));
+    world.senders.forEach(sender -> sender.shiftTo(100));
+
+    world.await("all have a better one", 12, () -> world.allHave("-100"));
     world.finish();
   }
 

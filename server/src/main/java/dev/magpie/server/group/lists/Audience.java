@@ -11,7 +11,9 @@ final class Audience {
   /** One event in so many is looked up in the list. */
   private static final int PROBE_STRIDE = 64;
 
-  /** See {@link Coverage#worth}. */
+  // See Coverage.worth. Only a good list shows by its loss that the traffic has changed.
+  private static final double LEAST_WORTH = 0.015;
+  private static final double GOOD_WORTH = 0.5;
   private static final double LOSS_FOR_TRIAL = 0.10;
 
   private static final int GROWTH_FOR_TRIAL = 4;
@@ -19,7 +21,7 @@ final class Audience {
   // In windows. A short outage must not cost a list.
   private static final int USELESS_WINDOWS = 3;
   private static final int TRIAL_PAUSE = 30;
-  private static final int TRIAL_PAUSE_WITHOUT_LIST = 6;
+  private static final int POOR_TRIAL_PAUSE = 6;
 
   final String name;
   private Coverage probe = new Coverage(NameList.NONE);
@@ -28,6 +30,7 @@ final class Audience {
   private long triedEvents;
   private double bestWorth;
   private int windowsToTrial;
+  private int poorTrials;
   private int uselessWindows;
 
   Audience(String name) {
@@ -62,17 +65,18 @@ final class Audience {
   void noteTrial(double worth, long eventsInWindow) {
     bestWorth = worth;
     triedEvents = eventsInWindow;
-    uselessWindows = worth > 0 ? 0 : uselessWindows;
+    uselessWindows = worth > LEAST_WORTH ? 0 : uselessWindows;
     // The traffic may have shifted between the sample and the test, so the first pauses are short.
-    windowsToTrial = worth > 0 ? TRIAL_PAUSE : Math.min(uselessWindows, TRIAL_PAUSE_WITHOUT_LIST);
+    windowsToTrial = worth > GOOD_WORTH ? TRIAL_PAUSE : Math.min(++poorTrials, POOR_TRIAL_PAUSE);
   }
 
   /** Returns whether its list is still worth having. */
   boolean endWindow() {
     double worth = probe.worth(events);
     bestWorth = Math.max(bestWorth, worth);
-    uselessWindows = worth > 0 ? 0 : uselessWindows + 1;
+    uselessWindows = worth > LEAST_WORTH ? 0 : uselessWindows + 1;
     boolean changed = worth < bestWorth - LOSS_FOR_TRIAL || events > GROWTH_FOR_TRIAL * triedEvents;
+    poorTrials = changed ? 0 : poorTrials;
     windowsToTrial = changed ? 0 : windowsToTrial - 1;
     probe = new Coverage(probe.list);
     lastEvents = events;

@@ -92,7 +92,7 @@ public final class ListShelf {
                         : held.byAudience.getOrDefault(offer.audience, NameList.NONE));
               }
               long goodUntilMs = loop.nowMs() + GOOD_FOR_MS;
-              byGroup.compareAndSet(group, held, new Copies(lists, goodUntilMs, held.askAtMs));
+              byGroup.updateAndGet(group, last -> new Copies(lists, goodUntilMs, last.askAtMs));
             },
             loop);
   }
