@@ -1,0 +1,3 @@
+# Making and shipping lists of names
+
+Status: in force.
