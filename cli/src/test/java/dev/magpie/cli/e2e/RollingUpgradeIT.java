@@ -8,8 +8,14 @@ import dev.magpie.cli.Magpie;
 import dev.magpie.cli.e2e.ClientProcess.Counts;
 import dev.magpie.cli.e2e.ClientProcess.Language;
 import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Role;
 import java.io.File;
@@ -89,6 +95,56 @@ class RollingUpgradeIT {
         retries.sendOldAndNew();
         killAnOwner(rig, 2, senders, retries);
         assertThat(rig.status().format()).isEqualTo(FORMAT);
+        senders.finishAndAudit();
+      }
+    }
+  }
+
+  /** The load is enough for lists, and each release reads the other's entries back in the audit. */
+  @Test
+  void aLoadedClusterCanGoBackUntilItIsFinalizedAndOnlyThenTakesForm6() throws Exception {
+    assumeTrue(Files.exists(LAST.resolve("cli/target/lib")), "the last release is not built");
+    String last = LAST + "/cli/target/lib/*";
+    long never = Durations.FOREVER_MS;
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(1000, 8, 2, 2), "auto", "auto", 300, never, never);
+    try (Rig rig = new Rig(3, settings)) {
+      rig.cluster.nodes().forEach(node -> choose(node, last));
+      rig.cluster.start();
+      RawSession raw = new RawSession(rig);
+      try (Senders senders = new Senders(rig, 6000)) {
+        for (String release : List.of(OURS, last)) {
+          raw.save(raw.nextInColumns());
+          for (int node = 1; node <= 3; node++) {
+            restart(rig, node, release);
+          }
+          senders.awaitProgress();
+          raw.retryAll();
+          assertThat(raw.offeredForm()).isLessThan(Batch.CODED_FORM);
+        }
+        senders.finishAndAudit();
+      }
+      try (Senders senders = new Senders(rig, 6000)) {
+        for (int node = 1; node <= 3; node++) {
+          restart(rig, node, OURS);
+        }
+        byte[] early = raw.nextInForm6(NameList.NONE);
+        assertThat(raw.refusalOf(early).status()).isEqualTo(Refusal.UNAVAILABLE);
+
+        Cli.ok("upgrade", "--finalize", "--url", rig.node(1).url());
+        raw.save(early);
+        eventually(() -> assertThat(raw.offeredForm()).isEqualTo(Batch.CODED_FORM));
+        NameList list = raw.awaitList();
+        raw.save(raw.nextInForm6(list));
+        byte[] stray = raw.nextInForm6(NameList.of(1, List.of("eu"), List.of("m"), List.of()));
+        assertThat(raw.finalRefusalOf(stray).field()).isEqualTo(Batch.WITHDRAWN_LIST);
+
+        for (int node = 1; node <= 3; node++) {
+          rig.node(node).kill();
+          raw.retryAll();
+          assertThat(raw.finalRefusalOf(stray).field()).isEqualTo(Batch.WITHDRAWN_LIST);
+          restart(rig, node, OURS);
+        }
         senders.finishAndAudit();
       }
     }
