@@ -30,6 +30,8 @@ final class Source {
   /** A random event is dated up to this long before it is sent. */
   private static final long LAG_MS = 100;
 
+  private static final int SHORT_ROW_BYTES = 32;
+
   private final Scheduler scheduler;
   private final Model model;
   private final Calls calls;
@@ -253,12 +255,17 @@ final class Source {
         refusal -> refused(batch, refusal, someWasSaved));
   }
 
-  /** Two tries in three are in form 6, once every node takes that. */
+  /**
+   * Two tries in three are in form 6, once every node takes that. Long names stay in rows, since
+   * scenarios choose them for their bytes, and form 6 would spell them only once.
+   */
   private Batch encode(Sent batch, long settled) {
     BatchBuilder builder = new BatchBuilder();
     batch.events().forEach(builder::add);
     boolean coded =
-        tries++ % 3 > 0 && hosts.stream().allMatch(host -> host.format == Version.FORMAT);
+        tries++ % 3 > 0
+            && builder.eventBytes() <= SHORT_ROW_BYTES * builder.size()
+            && hosts.stream().allMatch(host -> host.format == Version.FORMAT);
     byte[] bytes =
         coded
             ? builder.toCoded(

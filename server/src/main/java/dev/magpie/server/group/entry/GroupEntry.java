@@ -101,11 +101,12 @@ public record GroupEntry(
   public byte[] toBytes() {
     List<byte[]> stored = kind == Kind.BATCHES ? items : items.stream().map(Packing::pack).toList();
     ByteSink out = new ByteSink(128);
-    out.unsigned(format == Version.FORMAT ? VERSION : PREVIOUS_VERSION).unsigned(kind.ordinal());
+    out.unsigned(format > Version.PREVIOUS_FORMAT ? VERSION : PREVIOUS_VERSION)
+        .unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     out.signed(timeMs);
-    if (format == Version.FORMAT) {
+    if (format > Version.PREVIOUS_FORMAT) {
       out.unsigned(catchUpMs);
     }
     behind.writeTo(out);
