@@ -91,18 +91,17 @@ final class RawSession {
     return ((Reply.Refused) settle(batch)).refusal();
   }
 
-  Reply.Saved save(byte[] batch) throws Exception {
+  void save(byte[] batch) throws Exception {
     saved.add(batch);
-    return demandReceipt(batch);
+    demandReceipt(batch);
   }
 
   /** The rig demands the same receipt as for any earlier try. */
-  private Reply.Saved demandReceipt(byte[] batch) throws Exception {
+  private void demandReceipt(byte[] batch) throws Exception {
     Reply reply = settle(batch);
     assertThat(reply).isInstanceOf(Reply.Saved.class);
     BatchId id = Batch.headOf(batch).id();
     rig.receipts.add(id, Objects.requireNonNull(events.get(id)), ((Reply.Saved) reply).receipt());
-    return (Reply.Saved) reply;
   }
 
   void retryAll() throws Exception {
@@ -111,13 +110,20 @@ final class RawSession {
     }
   }
 
+  /** A connection earns its pieces by what it sends, so this one stays open. */
   NameList awaitList() throws Exception {
     List<ListPiece> pieces = new ArrayList<>();
-    eventually(
-        () -> {
-          pieces.addAll(save(nextInForm6(NameList.NONE)).pieces());
-          assertThat(pieces).isNotEmpty();
-        });
+    try (BinaryCaller caller = connect()) {
+      eventually(
+          () -> {
+            byte[] batch = nextInForm6(NameList.NONE);
+            if (caller.send(List.of(batch)).get(0) instanceof Reply.Saved reply) {
+              pieces.addAll(reply.pieces());
+            }
+            save(batch);
+            assertThat(pieces).isNotEmpty();
+          });
+    }
     return NameList.NONE.with(pieces.get(0));
   }
 }

@@ -70,7 +70,7 @@ final class Scans {
   private static final long SEAL_TIMEOUT_MS = 1000;
   private static final int MAX_JOBS = 1024;
 
-  /** Two reads, the dictionary and the table of merchants. */
+  /** Two reads, the log's lists and the table of merchants. */
   private static final long FIXED_BYTES_PER_SCAN = 8 << 20;
 
   private static final class Job {
