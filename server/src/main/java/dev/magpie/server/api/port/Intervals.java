@@ -19,7 +19,7 @@ final class Intervals {
   private static final int LONGEST_MS = 4000;
 
   /** So few batches a second are not what holds a loop up. */
-  private static final int CHEAP_BATCHES = 1000;
+  private static final int CHEAP_BATCHES = 4000;
 
   /** The loop is behind once its ticks have been this late in all, beyond half of their period. */
   private static final long BEHIND_MS = 750;
@@ -59,7 +59,9 @@ final class Intervals {
       behindMs = 0;
       troubledMs = nowMs;
       raise(nowMs);
-    } else if (intervalMs > USUAL_MS && nowMs - Math.max(troubledMs, loweredMs) >= holdMs) {
+    }
+    boolean calm = nowMs - Math.max(troubledMs, loweredMs) >= holdMs;
+    if (intervalMs > USUAL_MS && (calm || isCheap(intervalMs / 2))) {
       loweredMs = nowMs;
       ask(intervalMs / 2);
     }
@@ -67,14 +69,17 @@ final class Intervals {
 
   private void raise(long nowMs) {
     boolean allHaveHeard = nowMs - raisedMs >= intervalMs;
-    boolean helps = connections.getAsInt() * 1000L > (long) CHEAP_BATCHES * intervalMs;
-    if (allHaveHeard && helps && intervalMs < LONGEST_MS) {
+    if (allHaveHeard && !isCheap(intervalMs) && intervalMs < LONGEST_MS) {
       if (loweredMs > raisedMs) {
         holdMs = nowMs - loweredMs < holdMs ? Math.min(MOST_HOLD_MS, 2 * holdMs) : LEAST_HOLD_MS;
       }
       raisedMs = nowMs;
       ask(2 * intervalMs);
     }
+  }
+
+  private boolean isCheap(int ms) {
+    return connections.getAsInt() * 1000L <= (long) CHEAP_BATCHES * ms;
   }
 
   private void ask(int ms) {

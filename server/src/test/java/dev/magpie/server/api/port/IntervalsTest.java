@@ -32,13 +32,17 @@ class IntervalsTest {
 
   @Test
   void fewSendersAreNotWhatHoldsItUp() {
-    connections = 500;
+    connections = 2000;
     tickFor(60_000, 600);
     assertThat(intervals.askedMs()).isZero();
 
-    connections = 1500;
+    connections = 6000;
     tickFor(60_000, 600);
     assertThat(intervals.askedMs()).isEqualTo(2000);
+
+    connections = 1200;
+    tick(2, 600);
+    assertThat(intervals.askedMs()).isZero();
   }
 
   @Test
