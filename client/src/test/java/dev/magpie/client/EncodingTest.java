@@ -29,7 +29,7 @@ class EncodingTest {
   }
 
   private static String merchant(int number) {
-    return "m" + Long.toString(number * 0x9E3779B97F4A7C15L >>> 8, 36);
+    return "m" + Long.toString((number * 0x9E3779B97F4A7C15L) >>> 8, 36);
   }
 
   /** A client that is given node a, of two, and ten events out of order in every 10 ms. */
@@ -130,6 +130,17 @@ class EncodingTest {
     world.host.kill("a");
 
     assertThat(world.load(2_000)).isNotEmpty().allMatch(one -> one.batch().listId() == 7);
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void aSecondReceiptForABatchChangesNothing() {
+    World world = new World(1);
+    world.a.saveMs = 700;
+    world.b.saveMs = 200;
+    world.load(3_000);
+
+    assertThat(world.a.batches + world.b.batches).isGreaterThan(world.host.stored.size());
     world.assertAllSavedOnce();
   }
 

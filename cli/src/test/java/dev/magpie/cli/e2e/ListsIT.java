@@ -46,7 +46,7 @@ class ListsIT {
           Durations.FOREVER_MS);
 
   private static String merchant(String holder, int number) {
-    return holder + "-" + Long.toString(number * 0x9E3779B97F4A7C15L >>> 8, 36);
+    return holder + "-" + Long.toString((number * 0x9E3779B97F4A7C15L) >>> 8, 36);
   }
 
   @Test

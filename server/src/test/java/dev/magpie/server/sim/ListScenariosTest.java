@@ -134,7 +134,7 @@ class ListScenariosTest {
   @ParameterizedTest
   @MethodSource("stepsAndFaults")
   void aFaultAtAnyStepCostsNoEventAndListsComeBack(Step step, Fault fault) {
-    World world = new World(10L * step.ordinal() + fault.ordinal());
+    World world = new World(10L * step.compareTo(Step.SAMPLED) + fault.compareTo(Fault.CRASH));
     List<ListedSender> first = world.addAudience("a");
     world.addAudience("b");
     liveUntil(step, world, first);
