@@ -84,14 +84,14 @@ public final class ShardSet {
   }
 
   /** Writes a bitmap, whose last byte is not zero. */
-  void writeTo(WireWriter out) {
+  public void writeTo(WireWriter out) {
     byte[] bitmap = members.toByteArray();
     out.writeVarint(bitmap.length);
     out.writeBytes(bitmap, 0, bitmap.length);
   }
 
   /** Reads a set that is not empty and lies within {@code 0..shards-1}. */
-  static ShardSet readFrom(WireReader in, int shards) {
+  public static ShardSet readFrom(WireReader in, int shards) {
     byte[] bitmap = in.readBytes(in.readInt("the shard set's length", 1, MAX_SHARDS / Byte.SIZE));
     WireReader.check(bitmap[bitmap.length - 1] != 0, "the shard set is padded");
     BitSet members = BitSet.valueOf(bitmap);

@@ -4,7 +4,7 @@ package dev.magpie.summary.latency;
  * The histogram's grid. Each value below 256 has a cell of its own. From there on, each octave is
  * cut into 128 equal cells, so {@code highest - lowest < lowest / 128} in every cell.
  */
-final class Cells {
+public final class Cells {
   private static final int OCTAVE_BITS = 7;
   static final int COUNT = of(LatencySummary.MAX_VALUE) + 1;
 
@@ -15,7 +15,7 @@ final class Cells {
   }
 
   /** In a grid of 2^bits cells an octave. It keeps the value's top bits, and counts the others. */
-  static int of(long value, int bits) {
+  public static int of(long value, int bits) {
     int dropped = Long.SIZE - 1 - bits - Long.numberOfLeadingZeros(value | 1L << bits);
     return (dropped << bits) + (int) (value >>> dropped);
   }
@@ -24,7 +24,7 @@ final class Cells {
     return lowest(cell, OCTAVE_BITS);
   }
 
-  static long lowest(int cell, int bits) {
+  public static long lowest(int cell, int bits) {
     int dropped = Math.max(0, (cell >> bits) - 1);
     return (long) (cell - (dropped << bits)) << dropped;
   }
