@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.RandomEvents.Whole;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -83,6 +85,24 @@ class CodedRoundTripTest {
     }
     assertThat(throughLog(columns, list)).isEqualTo(bare);
     assertThat(throughLog(coded(RAW, events, other).withList(other), list)).isEqualTo(events);
+  }
+
+  /** Such a number has a long run of zeros, which the quick way of reading cannot hold. */
+  @Test
+  void oneNumberFarAboveTheOthersIsKeptInEachColumn() {
+    for (int far = 1; far < 3_000_000; far += 1 + far / 8) {
+      List<Whole> events = new ArrayList<>();
+      for (int i = 0; i < 1000; i++) {
+        long timeMs = (i < 500 ? 0 : far) - i % 2;
+        String region = i >= Math.min(far, 600) && i % 3 == 0 ? "us" : "eu";
+        Event event = new Event(timeMs, "m", region, i == 500 ? far : i % 3);
+        events.add(new Whole(event, 0, Labels.NONE, null));
+      }
+      Batch rows = Batch.parse(RandomEvents.builderOf(events).toBytes(RAW, 0, STAMP_MS));
+
+      assertThat(throughLog(rows, NameList.NONE)).isEqualTo(events);
+      assertThat(coded(RAW, events, NameList.NONE).latestMs()).isEqualTo(far);
+    }
   }
 
   private static void assertDecodes(DecodedEvents decoded, Batch batch) {
