@@ -157,14 +157,17 @@ public final class RollCall {
     return findings;
   }
 
-  private void askAll() {
-    long calledMs = context.timeMs();
-    ClusterView view = context.directory().view();
+  /** Asks all nodes, and leaves the findings as they are. It never fails. */
+  public CompletableFuture<Boolean> areAllServed() {
+    return answerWith(othersIn(context.directory().view()))
+        .thenApply(answer -> answer.served().size() == context.layout().groups());
+  }
+
+  private List<String> othersIn(ClusterView view) {
     Set<String> owners =
         view.owners().values().stream().map(Ownership::owner).collect(Collectors.toSet());
     // Each caller begins after itself, so all nodes pass questions on to the same few successors.
-    List<String> others =
-        view.members().values().stream()
+    return view.members().values().stream()
             .filter(
                 node ->
                     owners.contains(node.id())
@@ -174,8 +177,13 @@ public final class RollCall {
             .sorted(Comparator.comparing(node -> node.id().compareTo(context.self()) < 0))
             .map(Member::peerAddress)
             .toList();
+  }
+
+  private void askAll() {
+    long calledMs = context.timeMs();
+    ClusterView view = context.directory().view();
     boolean someAreAway = areSomeAway(view);
-    answerWith(others)
+    answerWith(othersIn(view))
         .thenAcceptAsync(
             answer -> {
               sumUp(calledMs, answer, someAreAway);
