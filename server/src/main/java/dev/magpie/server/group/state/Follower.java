@@ -2,6 +2,7 @@ package dev.magpie.server.group.state;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -192,6 +193,7 @@ public final class Follower {
   }
 
   private CompletableFuture<GroupState.Replayer> begin(long end) {
+    Steps.note(context, "replaying", Context.groupLog(group));
     if (end == 0) {
       return CompletableFuture.completedFuture(replayer(context.firstWindow(), 0));
     }
