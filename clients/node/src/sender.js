@@ -15,7 +15,7 @@ import { encodeRows, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST }
 /** @import { Answer, Greeting } from "./wire.js" */
 
 const MAX_UNSETTLED = 16;
-// A node that holds a batch says so five times a second. Each timeout doubles the next.
+// A node that holds a batch says so at least five times a second. Each timeout doubles the next.
 const MIN_TIMEOUT_MS = 400;
 const MAX_CONNECT_TIMEOUT_MS = 3_200;
 const MAX_SILENCE_MS = 12_800;

@@ -18,7 +18,7 @@ from ._settings import Settings
 from ._watermark import Gaps, Watermark
 
 _MAX_UNSETTLED = 16
-# A node that holds a batch says so five times a second. Each timeout doubles the next.
+# A node that holds a batch says so at least five times a second. Each timeout doubles the next.
 _MIN_TIMEOUT_MS = 400
 _MAX_CONNECT_TIMEOUT_MS = 3_200
 _MAX_SILENCE_MS = 12_800

@@ -26,6 +26,12 @@ public interface Directory {
    */
   CompletableFuture<Boolean> isCurrent(String log, long epoch);
 
+  /**
+   * Says that this node has fallen silent. If the store is reached through it, another way is
+   * sought at once, since a claim is about to need one. May be called often.
+   */
+  default void suspect(String node) {}
+
   /** Whether another process has started with this node's id since. Never a stale read. */
   default CompletableFuture<Boolean> isReplaced() {
     return CompletableFuture.completedFuture(false);

@@ -98,6 +98,13 @@ final class ServerPicker implements HostProvider {
     return connected && isSame(own, choice.getNow(NOWHERE));
   }
 
+  /** Runs the task off the caller's thread, if that server is in use and is another node's. */
+  void ifUsing(InetSocketAddress server, Runnable task) {
+    if (connected && !usesOwn() && isSame(server, choice.getNow(NOWHERE))) {
+      PROBERS.execute(task);
+    }
+  }
+
   boolean connected() {
     return connected;
   }

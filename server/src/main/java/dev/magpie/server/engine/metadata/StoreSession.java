@@ -54,6 +54,7 @@ final class StoreSession implements AutoCloseable {
   private static final long OPERATION_MS = 5000;
   private static final long HEARTBEAT_MS = 100;
   private static final int LATE_MS = 200;
+  private static final int SUSPECT_MS = 40;
   private static final int MAX_LATE_MS = 3000;
   private static final int DELAY_MARGIN = 4;
   // At each beat; a delay is half forgotten after five seconds.
@@ -63,6 +64,7 @@ final class StoreSession implements AutoCloseable {
   private record Handle(ZooKeeper zk, ServerPicker picker, SessionGate gate) {}
 
   private final Supplier<List<InetSocketAddress>> servers;
+  private final Supplier<List<Endpoint>> voters;
   private final InetSocketAddress ownServer;
   private final @Nullable NodeTls tls;
   private final CuratorFramework curator;
@@ -87,6 +89,7 @@ final class StoreSession implements AutoCloseable {
             config.has(Role.VOTER)
                 ? 1
                 : Crowd.stretchAfterWaiting((System.nanoTime() - beganNanos) / 1_000_000);
+    this.voters = voters;
     tls = InnerPorts.tls();
     ownServer = addressOf(config.self());
     servers = () -> addressesOf(voters.get(), config.id());
@@ -267,6 +270,24 @@ final class StoreSession implements AutoCloseable {
         || !now.picker().shouldMove(lateMs)) {
       return;
     }
+    hangUp(now);
+  }
+
+  /** Others have missed that node already, so one short probe of its server is evidence enough. */
+  void suspect(String node) {
+    Handle now = handle();
+    Runnable check =
+        () -> {
+          if (now.picker().shouldMove(SUSPECT_MS)) {
+            hangUp(now);
+          }
+        };
+    voters.get().stream()
+        .filter(voter -> voter.id().equals(node))
+        .forEach(voter -> now.picker().ifUsing(addressOf(voter), check));
+  }
+
+  private static void hangUp(Handle now) {
     try {
       now.zk().getTestable().closeSocket();
     } catch (IOException e) {

@@ -67,6 +67,11 @@ final class StoredDirectory implements Directory {
             });
   }
 
+  @Override
+  public void suspect(String node) {
+    store.session().suspect(node);
+  }
+
   private void checkEpochOf(String log) {
     Ownership known = view.owners().get(log);
     if (known != null) {

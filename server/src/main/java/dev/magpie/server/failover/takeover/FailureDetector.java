@@ -149,6 +149,9 @@ final class FailureDetector {
         peer.hadSessionMs = loop.nowMs();
       }
       send(node, new Heartbeat(), peer);
+      if (isSilent(node)) {
+        context.directory().suspect(node.id());
+      }
       // Bad links must not look like a failure.
       if (silent.contains(node)) {
         Relay relay = new Relay(node.peerAddress(), settings.replyTimeoutMs());

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooDefs.Ids;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two relays to one ZooKeeper stand for two voters, of which the nearer loses large packets. */
+/** Two relays to one ZooKeeper stand for two voters, of which the nearer has a fault. */
 @Tag("slow")
 class BlackHoleTest {
   private static final int PACKET_BYTES = 1400;
@@ -37,6 +38,34 @@ class BlackHoleTest {
       await("it has written a large value", () -> writesLargeValue(session));
 
       rig.closeLater(relay(rig.voters.get(1), server, FAR_MS, Integer.MAX_VALUE));
+
+      await("it has read that value", () -> readsLargeValue(session));
+    }
+  }
+
+  /** Its connection still answers, so the session has no reason of its own to look for another. */
+  @Test
+  void aSessionLeavesASuspectedVoterThatAnswersNoProbe(@TempDir Path dir) throws Exception {
+    try (Rig real = new Rig(dir.resolve("real"), 1);
+        Rig rig = new Rig(dir, 3)) {
+      real.closeLater(new StockServer(real, 0));
+      Endpoint server = real.voters.get(0);
+      Endpoint first = rig.voters.get(0);
+      ServerSocket listener = rig.closeLater(relay(first, server, 0, Integer.MAX_VALUE));
+      StoreSession session =
+          rig.closeLater(new StoreSession(rig.config(rig.voters.get(2)), () -> rig.voters));
+      await("it has written a value", () -> writesLargeValue(session));
+      rig.closeLater(relay(rig.voters.get(1), server, 0, Integer.MAX_VALUE));
+      listener.close();
+      AtomicBoolean moved = new AtomicBoolean();
+      session.whenConnected(() -> moved.set(true));
+
+      await(
+          "it has moved",
+          () -> {
+            session.suspect(first.id());
+            return moved.get();
+          });
 
       await("it has read that value", () -> readsLargeValue(session));
     }
