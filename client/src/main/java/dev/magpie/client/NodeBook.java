@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which of them failed it lately. */
 final class NodeBook {
@@ -18,6 +19,7 @@ final class NodeBook {
   private final RandomGenerator random;
   private final Map<String, Failure> failures = new HashMap<>();
   private List<String> known;
+  private @Nullable String preferred;
 
   NodeBook(List<String> given, RandomGenerator random) {
     this.given = given;
@@ -28,6 +30,11 @@ final class NodeBook {
   /** Replaces what was learnt before. The given nodes are never forgotten. */
   void learn(List<String> urls) {
     known = Stream.concat(given.stream(), urls.stream()).distinct().toList();
+  }
+
+  /** The first of these, if any, is tried before all others. */
+  void prefer(List<String> urls) {
+    preferred = urls.isEmpty() ? null : urls.get(0);
   }
 
   void failed(String url, long nowMs) {
@@ -43,8 +50,14 @@ final class NodeBook {
     return failure != null && nowMs < failure.atMs + failure.shunMs;
   }
 
-  /** Any node in good standing, so that a dead node's clients spread out; else each in turn. */
+  /**
+   * The preferred node, or any in good standing, so that a dead node's clients spread out; else
+   * each in turn.
+   */
   String pick(long nowMs) {
+    if (preferred != null && !shuns(preferred, nowMs)) {
+      return preferred;
+    }
     List<String> trusted = known.stream().filter(url -> !shuns(url, nowMs)).toList();
     if (!trusted.isEmpty()) {
       return trusted.get(random.nextInt(trusted.size()));

@@ -4,6 +4,7 @@ import dev.magpie.client.Host.Link;
 import dev.magpie.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * slow network, and yet the client never waits long before it tries another node.
  *
  * <p>Any node will do after a failure, since it holds the batches until their group has a new owner
- * and then passes them on.
+ * and then passes them on. The one that will be that owner is tried first, if it is known.
  */
 final class Route {
   private static final Logger LOG = LoggerFactory.getLogger(Route.class);
@@ -102,6 +103,8 @@ final class Route {
     if (!candidates.contains(link)) {
       if (link.equals(current)) {
         generation = Math.max(generation, greeting.generation());
+        // Now that it knows the source, it names the next owner of its group first.
+        nodes.prefer(discover ? greeting.nodes() : List.of());
       }
       return false;
     }
@@ -123,6 +126,7 @@ final class Route {
     }
     clusterId = greeting.clusterId();
     generation = greeting.generation();
+    nodes.prefer(List.of());
     if (discover) {
       nodes.learn(greeting.nodes());
     }

@@ -992,6 +992,23 @@ class SenderTest {
   }
 
   @Test
+  void theNodeThatWouldTakeItsGroupOverIsTriedFirstButNotAlone() {
+    for (int seed = 0; seed < 10; seed++) {
+      World world = new World(seed, 100);
+      world.load(1000);
+      world.host.nameNext("a", "c");
+      world.load(100);
+      boolean nextIsDead = seed % 2 == 0;
+      world.c.state = nextIsDead ? State.DEAD : State.UP;
+
+      world.a.state = State.PAUSED;
+      world.load(1000);
+
+      assertThat(world.sender.node()).contains(nextIsDead ? "b" : "c");
+    }
+  }
+
+  @Test
   void aSilentNodeIsLeftSoonerWhileAResultWaits() {
     assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS / 2, 500)).contains("a");
     assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS - 50, 500)).get().isNotEqualTo("a");

@@ -152,14 +152,21 @@ final class SimulatedHost implements Host {
         .forEach(pipe -> pipe.reply(node.roundTripMs, greetingOf(node)));
   }
 
+  /** The node tells those that are connected which other would take their groups over. */
+  void nameNext(String url, String next) {
+    Node node = node(url);
+    pipes.stream()
+        .filter(pipe -> pipe.url.equals(url))
+        .forEach(pipe -> pipe.reply(node.roundTripMs, greetingOf(node, List.of(next, url))));
+  }
+
   private Reply greetingOf(Node node) {
+    return greetingOf(node, List.copyOf(nodes.keySet()));
+  }
+
+  private Reply greetingOf(Node node, List<String> urls) {
     return new Reply.Greeting(
-        WINDOW_MS,
-        List.copyOf(nodes.keySet()),
-        clusterTimeMs(),
-        node.cluster,
-        node.generation,
-        node.form);
+        WINDOW_MS, urls, clusterTimeMs(), node.cluster, node.generation, node.form);
   }
 
   private final class Pipe implements Link {

@@ -125,6 +125,11 @@ public interface Backend {
   /** The URL of the node that owns all of this source's shards, if that is one other node. */
   @Nullable String betterNodeFor(String source);
 
+  /** The URL of another node that would take the source's group over, if it takes events. */
+  default @Nullable String nextNodeFor(String source) {
+    return null;
+  }
+
   /** Whether a member of the cluster has this URL, as far as this node knows. */
   boolean isNodeUrl(String url);
 

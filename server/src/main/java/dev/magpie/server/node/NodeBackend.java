@@ -11,6 +11,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Withdrawal;
+import dev.magpie.server.Context;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
 import dev.magpie.server.api.metrics.Acks;
@@ -18,6 +19,7 @@ import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.clock.ClusterClock;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.Loans;
@@ -26,6 +28,7 @@ import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.net.NettyPeers;
+import dev.magpie.server.failover.takeover.FailoverController;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
@@ -37,6 +40,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -199,6 +203,18 @@ final class NodeBackend implements Backend {
   public @Nullable String betterNodeFor(String source) {
     String url = joined.isDone() ? parts().core().ingest().betterNodeFor(source) : null;
     return url != null && parts().fellows().mayName(url) ? url : null;
+  }
+
+  @Override
+  public @Nullable String nextNodeFor(String source) {
+    FailoverController failover = parts().core().failover();
+    int group = layout().groupOf(layout().rowStartOf(source));
+    return Optional.ofNullable(failover)
+        .flatMap(controller -> controller.placement().nextOwnerOf(Context.groupLog(group)))
+        .filter(node -> node.has(Role.INGEST) && !node.id().equals(config.id()))
+        .map(Member::url)
+        .filter(parts().fellows()::mayName)
+        .orElse(null);
   }
 
   @Override

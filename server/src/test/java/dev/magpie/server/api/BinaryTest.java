@@ -13,6 +13,8 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.ListProgress;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
@@ -123,6 +125,30 @@ class BinaryTest extends ServedApi {
     assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
     say(socket, frame(batch(1, 1)));
     assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+  }
+
+  @Test
+  void aSenderThatTakesListsIsToldOnceWhereItsGroupWouldGo() throws Exception {
+    backend.takesCodedForm = true;
+    backend.nextNode = "http://next";
+    Socket older = open();
+    say(older, frame(batch(0, 1)));
+    assertThat(read(older)).isInstanceOf(Reply.Saved.class);
+
+    Socket socket = open();
+    say(socket, frame(codedBatch(1)));
+    assertThat(((Reply.Greeting) read(socket)).nodes())
+        .containsExactly("http://next", MemoryBackend.OTHER_NODE);
+    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+    say(socket, frame(codedBatch(2)));
+    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+  }
+
+  private static byte[] codedBatch(long sequence) {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(sequence, new byte[] {'m'}, 0, 1, "r", 1, false);
+    BatchId id = new BatchId("a", BatchId.RAW, sequence);
+    return builder.toCoded(id, 0, 0, Batch.NO_WATERMARK, NameList.NONE, ListProgress.NONE);
   }
 
   @Test

@@ -62,6 +62,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
   volatile boolean takesCodedForm;
   volatile long generation;
+  volatile @Nullable String nextNode;
 
   volatile Function<Batch, CompletableFuture<Receipt>> saver =
       batch -> completedFuture(new Receipt(batch.size(), List.of()));
@@ -220,6 +221,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public List<String> ingestUrls() {
     return List.of(OTHER_NODE);
+  }
+
+  @Override
+  public @Nullable String nextNodeFor(String source) {
+    return nextNode;
   }
 
   @Override

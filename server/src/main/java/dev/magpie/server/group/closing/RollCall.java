@@ -168,15 +168,15 @@ public final class RollCall {
         view.owners().values().stream().map(Ownership::owner).collect(Collectors.toSet());
     // Each caller begins after itself, so all nodes pass questions on to the same few successors.
     return view.members().values().stream()
-            .filter(
-                node ->
-                    owners.contains(node.id())
-                        || (view.present().contains(node.id()) && !node.leaving()))
-            .filter(node -> node.has(Role.INGEST) || node.has(Role.SHARD))
-            .filter(node -> !node.id().equals(context.self()))
-            .sorted(Comparator.comparing(node -> node.id().compareTo(context.self()) < 0))
-            .map(Member::peerAddress)
-            .toList();
+        .filter(
+            node ->
+                owners.contains(node.id())
+                    || (view.present().contains(node.id()) && !node.leaving()))
+        .filter(node -> node.has(Role.INGEST) || node.has(Role.SHARD))
+        .filter(node -> !node.id().equals(context.self()))
+        .sorted(Comparator.comparing(node -> node.id().compareTo(context.self()) < 0))
+        .map(Member::peerAddress)
+        .toList();
   }
 
   private void askAll() {
