@@ -104,7 +104,7 @@ public final class Format10Events {
       int length = name.remaining();
       int shared = name.mismatch(last);
       lengths.raw(new byte[] {1, (byte) shared, (byte) length}, 0, 3);
-      rests.raw(name.array(), name.position() + shared, length - shared);
+      rests.raw(name.array(), name.arrayOffset() + name.position() + shared, length - shared);
       last = name;
       next += numbersOf(length);
       return next - numbersOf(length);
