@@ -170,6 +170,11 @@ final class OwnProcessors implements Processors {
   }
 
   @Override
+  public synchronized boolean wereContended() {
+    return glancedNanos != idledNanos;
+  }
+
+  @Override
   public boolean isWarm() {
     return !warmUp.isSampling();
   }

@@ -381,6 +381,12 @@ class FailoverRulesTest {
             "resultIsDue && isMissed",
             "resultIsDue"),
         new Rule(
+            "and not on processors that seem to be filling",
+            "Overload.soItDoesWhileAResultIsDue",
+            DETECTOR,
+            "&& !contended",
+            ""),
+        new Rule(
             "a request for parts does not wait for an owner that has been replaced",
             "Takeover.anHeirThatHears",
             "result/fold/NodeFold",

@@ -42,6 +42,9 @@ final class Host {
   /** It hears this much later than others of changes to the view, its own claims included. */
   long newsLagMs;
 
+  /** Its last look at its processors, which covers 100 ms, has found them full. */
+  boolean contended;
+
   /** As a real node with the memory for a high load does. It counts from the next start. */
   boolean needsWarmUp;
 

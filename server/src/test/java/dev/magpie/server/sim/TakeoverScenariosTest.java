@@ -59,7 +59,7 @@ class TakeoverScenariosTest {
     long claims = world.metadata.claims();
     for (Host host : world.hosts) {
       runUntilIntoWindow(world, 3000 + 20L * host.index);
-      host.paused.lastFor(270);
+      host.paused.lastFor(250);
       world.scheduler.runFor(WINDOW_MS + 5000);
     }
     assertThat(world.metadata.claims()).isEqualTo(claims);

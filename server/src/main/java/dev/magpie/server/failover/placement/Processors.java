@@ -19,6 +19,11 @@ public interface Processors {
    */
   boolean areFullNow();
 
+  /** Whether the last look of {@link #areFullNow} found them so, which takes several to be sure. */
+  default boolean wereContended() {
+    return false;
+  }
+
   /** The processor time that the threads which replay and fold have used. Thread-safe. */
   long computedMs();
 

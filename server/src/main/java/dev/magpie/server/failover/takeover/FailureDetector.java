@@ -98,6 +98,7 @@ final class FailureDetector {
   // When most owners had last been free of stalls for as long as those are remembered.
   private long calmMs;
   private boolean crowdedNow;
+  private boolean contended;
 
   FailureDetector(Context context, Loop loop, FailoverSettings settings) {
     this.context = context;
@@ -237,9 +238,13 @@ final class FailureDetector {
     return loop.nowMs() - unsteadyMs >= ms;
   }
 
-  /** A load that has only just begun starves the owner too. It is not remembered if it is brief. */
-  void setCrowdedNow(boolean crowdedNow) {
+  /**
+   * A load that has only just begun starves the owner too. It is not remembered if it is brief. Its
+   * first sign, {@code contended}, is enough to rule out a hurry.
+   */
+  void setCrowdedNow(boolean crowdedNow, boolean contended) {
     this.crowdedNow = crowdedNow;
+    this.contended = contended;
   }
 
   /**
@@ -307,7 +312,8 @@ final class FailureDetector {
       return settings.timeoutMs();
     }
     boolean isMissed = panelAnsweredMs >= peerOf(owner).heardMs + settings.timeoutMs() / 2;
-    long timeoutMs = resultIsDue && isMissed ? settings.hurriedTimeoutMs() : settings.timeoutMs();
+    long timeoutMs =
+        resultIsDue && isMissed && !contended ? settings.hurriedTimeoutMs() : settings.timeoutMs();
     long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : timeoutMs;
     long delayMs = Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
     return Math.max(leastMs, MARGIN * Math.max(delayMs, usualReplyMs(owner)));
