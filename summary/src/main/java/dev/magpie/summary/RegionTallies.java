@@ -58,14 +58,17 @@ public final class RegionTallies {
     failedMerchants = suspects.newCountQueue(Kind.FAILED);
   }
 
+  /** The number of regions that have events. */
+  public int size() {
+    return regions.size();
+  }
+
   /** For an event that counts. The region's first one fixes its limit at what is then stated. */
   public Region region(String name, ToLongFunction<String> statedSlowUs) {
     Region region = regions.get(name);
     if (region == null) {
-      if (suspects.limitOf(name) == SuspectRecorder.UNSET) {
-        suspects.setLimit(name, statedSlowUs.applyAsLong(name));
-      }
-      region = new Region(name, fold.region(name), suspects.limitOf(name));
+      region = new Region(name, fold.region(name), statedSlowUs.applyAsLong(name));
+      suspects.setLimit(name, region.slowUs);
       regions.put(name, region);
     }
     return region;

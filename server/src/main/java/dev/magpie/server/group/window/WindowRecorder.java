@@ -172,14 +172,7 @@ public final class WindowRecorder {
     }
     BatchView batch = new BatchView(logged, Scratch.ofThisThread());
     checkState(!sealed, "window %s got events after its part was made", window);
-    if (coming >= head.size()) {
-      coming -= head.size();
-    } else {
-      // A batch of another term, which nobody here has charged for.
-      charge.add(
-          Growth.ofAnyNames(head.size(), batch.events.flaggedCount(), logged.regions()),
-          charge.countNew(logged.regions()));
-    }
+    int regionsBefore = regions.size();
     measured = false;
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
       placeByTime(batch, entry);
@@ -193,6 +186,14 @@ public final class WindowRecorder {
         sources.add(source);
       }
       recorded += batch.counted();
+    }
+    if (coming >= head.size()) {
+      coming -= head.size();
+    } else {
+      // A batch of another term, which nobody here has charged for.
+      charge.add(
+          Growth.ofAnyNames(head.size(), batch.events.flaggedCount(), logged.regions()),
+          regions.size() == regionsBefore ? 0 : charge.countNew(logged.regions()));
     }
     if (shortOfRoom) {
       releaseQueues();
