@@ -18,7 +18,7 @@ public class Counting {
   static final FoldSettings FOLD = FoldSettings.of(256, 16);
   static final long WINDOW = 180_000_000, SEED = Long.getLong("seed", 11);
   static final OpenWindows OPEN = new OpenWindows(WINDOW, WINDOW + 1);
-  static final long[] OTHER_WORK = new long[1 << 19];
+  static final long[] OTHER_WORK = new long[Integer.getInteger("otherKb", 4096) << 7];
   static final Map<String, Long> SLOW_US = new HashMap<>(); // Each region's p99.
   static long sink;
 
