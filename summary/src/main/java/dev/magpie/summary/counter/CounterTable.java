@@ -106,13 +106,14 @@ public final class CounterTable {
   private void add(long[] words, int at) {
     int events = (int) (words[at] >>> KeyWords.LENGTH_BITS);
     int hash = KeyHash.SECRET.of(words, at);
+    if (store.increment(words, at, hash, events)) {
+      total += events;
+      return;
+    }
     if (pinned.take(words, at, hash, events)) {
       return;
     }
     total += events;
-    if (store.increment(words, at, hash, events)) {
-      return;
-    }
     long floor = floors.highest();
     int left = isExact() ? events : floors.absorb(KeyHash.PUBLIC.of(words, at), events);
     if (left == 0) {
