@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recorder with cells, against exact answers. */
 class BlindCellsTest {
@@ -47,6 +48,22 @@ class BlindCellsTest {
     }
     Parts parts = random.nextBoolean() ? Parts.RANKS_ONLY : Parts.BOTH;
     check(new LatencySettings(rankError, parts), values, random);
+  }
+
+  /** Where cells are narrower than one, where floats begin to round, and where ints turn over. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 40, 300, 700, 1 << 23, 1 << 24, 1L << 31, 1L << 32})
+  void keepsThemAtTheEdgesOfTheCells(long median) {
+    SplittableRandom random = new SplittableRandom(median);
+    long[] values =
+        LongStream.generate(() -> Streams.ordinary(median, random)).limit(200_000).toArray();
+    for (int i = 0; i < values.length; i += 7) {
+      values[i] = Math.max(0, Cells.lowest(Cells.of(values[i])) - random.nextInt(2));
+    }
+    check(RANKS, values, random);
+    LatencySummary both = check(LatencySettings.DEFAULT, values, random);
+    assertThat(both.withoutRanks().toBytes())
+        .isEqualTo(Exact.summarize(LatencySettings.DEFAULT, values).withoutRanks().toBytes());
   }
 
   /** No cell gains allowance afterwards, so each must have been held to its own. */
