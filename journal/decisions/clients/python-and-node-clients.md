@@ -1,6 +1,6 @@
 # Clients for Python and Node
 
-Status: in force. Binary rows on one connection, dated by the cluster's time, with a session for each process.
+Status: in force. Binary batches on one connection, dated by the cluster's time, with a session for each process. Later: They send [form 6](../ingest/form-6.md) in place of rows.
 
 ## The problem
 

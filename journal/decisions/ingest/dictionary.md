@@ -1,6 +1,6 @@
 # A dictionary for each run of entries, and columns from the clients
 
-Status: in force. A bounded dictionary for each run of entries. Clients send columns, whose numbers the log takes as they are.
+Status: overturned. A bounded dictionary for each run of entries, and columns from the clients. Later: Clients encode against [their group's list](form-6.md), and the log holds those bytes.
 
 This follows [one-pass.md](one-pass.md).
 

@@ -43,7 +43,7 @@ public class CodecCost {
     long sent = 0, stored = 0, old = 0, spelt = 0;
     for (int b = 0; b < count; b++) {
       int source = random.nextInt(6000);
-      int n = (int) (traffic.sourceShare(source) * 6000 * size + random.nextDouble());
+      int n = Math.min(Batch.MAX_LISTED_EVENTS, (int) (traffic.sourceShare(source) * 6000 * size + random.nextDouble()));
       var times = random.longs(n, NOW_MS - 500, NOW_MS);
       List<Event> batch = new ArrayList<>();
       (kind.equals("unsorted") ? times : times.sorted()).forEach(time -> batch.add(draw.next(source).event(time)));

@@ -36,8 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ClientListsIT {
   private static final long TIME_MS = 1_799_000_000_000L;
 
-  private static final IntFunction<String> IDS =
-      rank -> "acct_" + HexFormat.of().toHexDigits(rank * 0x9E3779B97F4A7C15L);
+  private static final IntFunction<String> IDS = ClientListsIT::idOf;
 
   /** Each takes another way through the packing of names. */
   private static final List<IntFunction<String>> NAMINGS =
@@ -58,6 +57,10 @@ class ClientListsIT {
   private volatile int intervalMs;
 
   ClientListsIT() throws IOException {}
+
+  private static String idOf(int rank) {
+    return "acct_" + HexFormat.of().toHexDigits(rank * 0x9E3779B97F4A7C15L);
+  }
 
   private static Reply.Greeting offer(long windowMs) {
     return new Reply.Greeting(
@@ -97,7 +100,7 @@ class ClientListsIT {
     List<Event> events = new ArrayList<>();
     for (long timeMs = TIME_MS; events.size() < count; timeMs += random.nextInt(leastStepMs, 5)) {
       String merchant = naming.apply(rankBelow(100_000));
-      long latencyUs = 500 + rankBelow(1_000_000);
+      long latencyUs = 500L + rankBelow(1_000_000);
       events.add(
           new Event(timeMs, merchant, "r" + rankBelow(6), latencyUs, random.nextInt(30) == 0));
     }
