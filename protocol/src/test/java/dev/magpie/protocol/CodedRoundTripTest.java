@@ -93,7 +93,7 @@ class CodedRoundTripTest {
     for (int far = 1; far < 3_000_000; far += 1 + far / 8) {
       List<Whole> events = new ArrayList<>();
       for (int i = 0; i < 1000; i++) {
-        long timeMs = (i < 500 ? 0 : far) - i % 2;
+        long timeMs = (i < 500 ? 0L : far) - i % 2;
         String region = i >= Math.min(far, 600) && i % 3 == 0 ? "us" : "eu";
         Event event = new Event(timeMs, "m", region, i == 500 ? far : i % 3);
         events.add(new Whole(event, 0, Labels.NONE, null));
