@@ -1,0 +1,124 @@
+package dev.magpie.summary.view;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.magpie.summary.RangeSummary.Gap;
+import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.wire.Envelope;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The views of a group's part, a window, or a range of any length. Each view knows which shards of
+ * which windows it holds, so views may come and go, and groups need not agree on them. Immutable.
+ */
+public final class ViewSummaries {
+  /** It lacks everything. */
+  public static final ViewSummaries NONE = new ViewSummaries(List.of());
+
+  private static final Envelope ENVELOPE = new Envelope('B', 1);
+
+  private final List<ViewSummary> views;
+
+  ViewSummaries(List<ViewSummary> views) {
+    this.views = views.stream().sorted(Comparator.comparingLong(ViewSummary::id)).toList();
+  }
+
+  /**
+   * Joins any shards of any windows. The order of the parts does not matter.
+   *
+   * @throws IllegalArgumentException if two of them hold the same shard of a window, in one view
+   */
+  public static ViewSummaries merge(List<ViewSummaries> parts) {
+    return new ViewSummaries(
+        parts.stream()
+            .flatMap(part -> part.views.stream())
+            .collect(groupingBy(ViewSummary::id))
+            .values()
+            .stream()
+            .map(ViewSummary::merge)
+            .toList());
+  }
+
+  /** Without the other views, which spares a reader their merging. */
+  public ViewSummaries only(Collection<View> wanted) {
+    return new ViewSummaries(
+        wanted.stream().distinct().flatMap(view -> find(view).stream()).toList());
+  }
+
+  /**
+   * Of the views that fit and are no objectives, the one that lacks the least here, and among
+   * equals the first. Empty if none fits.
+   */
+  public Optional<View> bestFor(Selection question, List<View> defined) {
+    return defined.stream()
+        .filter(view -> !view.isObjective() && view.fits(question))
+        .reduce((best, next) -> windowsOf(next) > windowsOf(best) ? next : best);
+  }
+
+  private double windowsOf(View view) {
+    return find(view).map(summary -> summary.coverage().windows()).orElse(0.0);
+  }
+
+  /**
+   * Answers for the windows {@code from} to {@code to}, both included.
+   *
+   * @throws IllegalArgumentException unless the view {@linkplain View#fits fits}, and the range has
+   *     all the windows that were merged
+   */
+  public Breakdown breakdown(View view, Selection question, long from, long to, double... qs) {
+    Selection.require(view.fits(question), "the view does not fit the question");
+    Selection.require(from <= to, "the range ends before it begins");
+    Optional<ViewSummary> found = find(view);
+    List<Gap> gaps =
+        found
+            .map(summary -> summary.coverage().gapsIn(from, to))
+            .orElse(List.of(new Gap(from, to, ShardSet.of())));
+    Tally root = found.map(summary -> summary.root(view.rows(), view.width())).orElse(new Tally());
+    return new RowGrouping(view, question, root).answer(gaps, qs);
+  }
+
+  private Optional<ViewSummary> find(View view) {
+    return views.stream().filter(summary -> summary.id() == view.id()).findFirst();
+  }
+
+  /** About what this holds on the heap. */
+  public long heapBytes() {
+    return 48 + views.stream().mapToLong(ViewSummary::heapBytes).sum();
+  }
+
+  public byte[] toBytes() {
+    return ENVELOPE.wrapMeasured(this::writeTo);
+  }
+
+  private void writeTo(WireWriter out) {
+    out.writeVarint(views.size());
+    views.forEach(view -> view.writeTo(out));
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote. Each view's own invariants are checked when it is used.
+   *
+   * @throws dev.magpie.summary.wire.DamagedBytesException if the bytes are anything else
+   */
+  public static ViewSummaries fromBytes(byte[] bytes) {
+    return ENVELOPE.unwrap(bytes, ViewSummaries::readFrom);
+  }
+
+  private static ViewSummaries readFrom(WireReader in) {
+    List<ViewSummary> views = new ArrayList<>();
+    for (int left = in.readCount("the number of views", 10); left > 0; left--) {
+      ViewSummary view = ViewSummary.readFrom(in);
+      WireReader.check(
+          views.isEmpty() || views.get(views.size() - 1).id() < view.id(),
+          "views are out of order");
+      views.add(view);
+    }
+    return new ViewSummaries(views);
+  }
+}

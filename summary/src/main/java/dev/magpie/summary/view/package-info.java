@@ -1,0 +1,8 @@
+/**
+ * Views: events, failures, amounts and latencies by label, with bounds that always hold.
+ *
+ * <p>A {@link View} says what to keep. A {@link ViewRecorder} takes one window's {@link
+ * EventColumns} and gives {@link ViewSummaries}, which merge across shards and windows, and answer
+ * with a {@link Breakdown}. The bounds come from {@link Tally}, and are proved in proofs-views.md.
+ */
+package dev.magpie.summary.view;
