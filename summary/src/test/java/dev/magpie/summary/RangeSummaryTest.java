@@ -1,6 +1,7 @@
 package dev.magpie.summary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -107,7 +108,7 @@ class RangeSummaryTest {
     List<List<KeyCount>> apart = fitted.stream().map(p -> p.countsOf(names, columnOf)).toList();
     for (int i = 0; i < names.size(); i++) {
       int index = i;
-      long count = counts.get(new String(names.get(i), UTF_8));
+      long count = requireNonNull(counts.get(new String(names.get(i), UTF_8)));
       assertThat(count).isBetween(whole.get(i).lower(), whole.get(i).upper());
       assertThat(count)
           .isLessThanOrEqualTo(apart.stream().mapToLong(each -> each.get(index).upper()).sum());

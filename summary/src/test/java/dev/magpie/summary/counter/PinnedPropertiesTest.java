@@ -116,7 +116,8 @@ class PinnedPropertiesTest {
   @MethodSource("seeds")
   void everyBoundHoldsWheneverListsArePinnedAndHoweverTheyOverlap(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    HostileStream kind = HostileStream.values()[random.nextInt(HostileStream.values().length)];
+    HostileStream kind =
+        List.of(HostileStream.values()).get(random.nextInt(HostileStream.values().length));
     List<String> stream = kind.draw(1 + random.nextInt(20_000), 1 << random.nextInt(13), random);
     int columns = 1 + random.nextInt(4);
     int capacity = 2 << random.nextInt(10);
@@ -159,7 +160,7 @@ class PinnedPropertiesTest {
   @ParameterizedTest
   @EnumSource
   void keysThatArePinnedBeforeATableOverflowsAreExactInBothRounds(HostileStream kind) {
-    SplittableRandom random = new SplittableRandom(kind.ordinal());
+    SplittableRandom random = new SplittableRandom(kind.name().hashCode());
     List<String> stream = new ArrayList<>(kind.draw(30_000, 3000, random));
     List<Names> lists = List.of(listOf(stream, random), listOf(stream, random));
     IntStream.range(0, 200).forEach(i -> stream.add(15_000, "unlisted-" + i));

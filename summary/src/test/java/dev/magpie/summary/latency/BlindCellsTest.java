@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.summary.Seeds;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class BlindCellsTest {
     double rankError = random.nextBoolean() ? 0.02 : 0.001 * Math.pow(500, random.nextDouble());
     long[] values = ordinary(random.nextInt(1 << random.nextInt(11, 17)), random);
     for (int runs = random.nextInt(1, 5); runs > 0; runs--) {
-      Streams stream = Streams.values()[random.nextInt(Streams.values().length)];
+      Streams stream = List.of(Streams.values()).get(random.nextInt(Streams.values().length));
       long[] run = stream.generate(1 + random.nextInt(1 << random.nextInt(10, 18)), random);
       values = join(values, random.nextInt(4) > 0 ? intoTheCells(run) : run);
     }
@@ -56,7 +57,9 @@ class BlindCellsTest {
   void keepsThemAtTheEdgesOfTheCells(long median) {
     SplittableRandom random = new SplittableRandom(median);
     long[] values =
-        LongStream.generate(() -> Streams.ordinary(median, random)).limit(200_000).toArray();
+        LongStream.generate(() -> Streams.ordinary((double) median, random))
+            .limit(200_000)
+            .toArray();
     for (int i = 0; i < values.length; i += 7) {
       values[i] = Math.max(0, Cells.lowest(Cells.of(values[i])) - random.nextInt(2));
     }
