@@ -1,6 +1,6 @@
 # One latency recorder for a group, filled from cells
 
-Status: in force. One recorder for a group and region, whose steps come from fine cells.
+Status: in force. One recorder for a group and region, whose steps come from fine cells. Later: Most values are now [only counted in cells](pinned-and-blind.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A second round of folding
 
-Status: partly overturned. Ask the shards again: first for bounds without names, then for a few names. Later: It must now [end sooner](../failover/one-detector.md#what-went-wrong).
+Status: partly overturned. Ask the shards again: first for bounds without names, then for a few names. Later: It must now [end sooner](../failover/one-detector.md#what-went-wrong), and also runs if [a count is 1% wide](pinned-and-blind.md#how-wide).
 
 ## The problem
 
