@@ -203,7 +203,7 @@ class CodedBatchesTest {
         .isLessThanOrEqualTo(owner.tables().stream().mapToLong(ShardTable::heapBytes).sum());
     int listed = 0;
     for (KeyCount line : part.summaries().answer(100).top()) {
-      long count = truth.get(new String(line.key(), UTF_8));
+      long count = truth.getOrDefault(new String(line.key(), UTF_8), 0L);
       assertThat(count).isBetween(line.lower(), line.upper());
       if (lists.stream().anyMatch(list -> list.find(line.key(), 0, line.key().length) >= 0)) {
         assertThat(line.lower()).isEqualTo(line.upper());
