@@ -100,6 +100,9 @@ The widest of the top 100, as a share of its true count, after the first round a
 Floods hurt in two ways. At a high rate, a table evicts a top merchant while it still has one event, and only a list prevents that. At a low rate the tables are exact, but the 100th merchant has two events in a group, and the cut for shipping cannot tell one event from none.
 The second round mends that. It used to run only if a line was uncertain, and **now also runs if one is 1% wide.**
 
+On one real node with two cores, a flood of 95% at 100,000 a second came from 300 sources from the start. Four of its six whole windows were exact, and **two were 2.8% wide**, which is one event.
+With so few sources the largest groups' tables probably overflow. The window before them, which the load began in, had no second round and was 65% wide. A flood like this gets no new list, which must spare 3% of the events.
+
 Percentile intervals keep their guarantees. Their mean width went from 0.505% to 0.512% in one of these windows, and from 0.470% to 0.464% in another. The root has up to 15% fewer tuples.
 
 ## Memory
