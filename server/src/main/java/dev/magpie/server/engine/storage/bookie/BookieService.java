@@ -72,7 +72,7 @@ final class BookieService implements LocalBookie, AutoCloseable {
 
   @Override
   public void handle(Request request, ByteBuf body, Responder responder) {
-    if (!request.to().equals(self) || bookie.guard().hearOf(request.run())) {
+    if (isMisaddressed(request)) {
       responder.reply(Reply.MISADDRESSED, Unpooled.EMPTY_BUFFER);
       return;
     }
@@ -89,6 +89,17 @@ final class BookieService implements LocalBookie, AutoCloseable {
       case FENCE_AND_READ, EXTENT -> handOver(urgentReads, request, body, responder);
       case READ -> handOver(reads, request, body, responder);
     }
+  }
+
+  private boolean isMisaddressed(Request request) {
+    return !request.to().equals(self) || bookie.guard().hearOf(request.run());
+  }
+
+  @Override
+  public List<LedgerEntry> readAtOnce(Request request) {
+    return isMisaddressed(request)
+        ? List.of()
+        : bookie.findRecent(request.ledger(), request.entryId(), request.argument());
   }
 
   private void handOver(Executor threads, Request request, ByteBuf body, Responder responder) {

@@ -8,6 +8,7 @@ import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.net.DirectShares;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Operation;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
@@ -62,6 +63,7 @@ public final class BookieConnections implements Bookies {
   private final Gate gate;
   private final AtomicLong queuedReadBytes = new AtomicLong();
   private final Map<String, BookieIncarnation> incarnations = new ConcurrentHashMap<>();
+  private final Map<String, LocalBookie> local = new ConcurrentHashMap<>();
   // What a reader does with its entries must not hold up appends, and neither must a name server.
   private final ExecutorService readers =
       Executors.newFixedThreadPool(socketThreads(), new DefaultThreadFactory("log-reads", true));
@@ -70,7 +72,6 @@ public final class BookieConnections implements Bookies {
 
   // These belong to the loop.
   private final Map<String, BookieLink> links = new HashMap<>();
-  private final Map<String, LocalBookie> local = new HashMap<>();
   // An entry goes to its members one right after another, and they share its bytes.
   private @Nullable LedgerEntry lastEntry;
   private ByteBuf lastBytes = Unpooled.EMPTY_BUFFER;
@@ -170,13 +171,20 @@ public final class BookieConnections implements Bookies {
   @Override
   public CompletableFuture<Optional<List<LedgerEntry>>> tryRead(
       String node, long ledger, long from, long to) {
+    int count = (int) Math.min(to - from, MAX_READ_ENTRIES);
+    Request request = requestTo(node, Operation.READ, ledger, from, count, 0);
+    LocalBookie own = local.get(node);
+    List<LedgerEntry> recent = own == null ? List.of() : own.readAtOnce(request);
+    if (!recent.isEmpty()) {
+      ResumeGuard.haltIfResumed();
+      return completedFuture(Optional.of(recent));
+    }
     CompletableFuture<Optional<ByteBuf>> answer = new CompletableFuture<>();
     CompletableFuture<Optional<List<LedgerEntry>>> entries =
         answer.thenApplyAsync(its -> its.map(body -> rowIn(unqueued(body), ledger, from)), readers);
-    int count = (int) Math.min(to - from, MAX_READ_ENTRIES);
     send(
         node,
-        requestTo(node, Operation.READ, ledger, from, count, 0),
+        request,
         null,
         (outcome, body) ->
             answer.complete(outcome == Reply.DONE ? queued(body) : Optional.empty()));
