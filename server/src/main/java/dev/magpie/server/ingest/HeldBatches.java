@@ -40,10 +40,12 @@ public final class HeldBatches {
 
   private static final class Hold {
     final Announcement batch;
+    final int rowStart;
     final long announceFromMs;
     volatile long untilMs = Long.MAX_VALUE;
 
-    Hold(Announcement batch, long announceFromMs) {
+    Hold(Announcement batch, int rowStart, long announceFromMs) {
+      this.rowStart = rowStart;
       this.batch = batch;
       this.announceFromMs = announceFromMs;
     }
@@ -117,7 +119,7 @@ public final class HeldBatches {
     if (batch.firstWindow() > context.currentWindow() + 1) {
       return;
     }
-    Hold hold = new Hold(batch, loop.nowMs() + usualMs);
+    Hold hold = new Hold(batch, layout.rowStartOf(batch.source()), loop.nowMs() + usualMs);
     add(hold);
     wait.whenComplete(
         (over, failure) -> {
@@ -161,9 +163,8 @@ public final class HeldBatches {
     told.keySet().forEach(group -> byGroup.put(group, new ArrayList<>()));
     for (Hold hold : current()) {
       if (hold.announceFromMs <= nowMs && hold.batch.firstWindow() < endingBelow) {
-        int rowStart = layout.rowStartOf(hold.batch.source());
-        int lastGroup = layout.groupOf(rowStart + layout.columns() - 1);
-        for (int group = layout.groupOf(rowStart); group <= lastGroup; group++) {
+        int lastGroup = layout.groupOf(hold.rowStart + layout.columns() - 1);
+        for (int group = layout.groupOf(hold.rowStart); group <= lastGroup; group++) {
           byGroup.computeIfAbsent(group, first -> new ArrayList<>()).add(hold.batch);
         }
       }

@@ -54,7 +54,7 @@ public final class RefusalReports {
   public record Report(int group, String node, List<Refusals> refusals)
       implements Peers.Request<Noted> {}
 
-  private record Count(Refusals refusals, long inLastWindow) {}
+  private record Count(Refusals refusals, long inLastWindow, int firstGroup, int lastGroup) {}
 
   private final Context context;
   private final Layout layout;
@@ -105,18 +105,12 @@ public final class RefusalReports {
       onlyThatBatch &= before.refusals.onlyThatBatch && id != null && id.equals(before.refusals.id);
     }
     Refusals refusals = new Refusals(sender, id, onlyThatBatch, nowMs, most);
-    counts.put(sender, new Count(refusals, inWindow));
-    Arrays.fill(toldEpochs, firstGroupOf(refusals), lastGroupOf(refusals) + 1, UNTOLD);
-  }
-
-  private int firstGroupOf(Refusals refusals) {
-    return refusals.id == null ? 0 : layout.groupOf(layout.rowStartOf(refusals.sender.source));
-  }
-
-  private int lastGroupOf(Refusals refusals) {
-    return refusals.id == null
-        ? layout.groups() - 1
-        : layout.groupOf(layout.rowStartOf(refusals.sender.source) + layout.columns() - 1);
+    int rowStart = layout.rowStartOf(source);
+    int firstGroup = id == null ? 0 : layout.groupOf(rowStart);
+    int lastGroup =
+        id == null ? layout.groups() - 1 : layout.groupOf(rowStart + layout.columns() - 1);
+    counts.put(sender, new Count(refusals, inWindow, firstGroup, lastGroup));
+    Arrays.fill(toldEpochs, firstGroup, lastGroup + 1, UNTOLD);
   }
 
   private synchronized void tick() {
@@ -138,8 +132,8 @@ public final class RefusalReports {
   private void tell(int group) {
     List<Refusals> its =
         counts.values().stream()
+            .filter(count -> count.firstGroup <= group && group <= count.lastGroup)
             .map(Count::refusals)
-            .filter(one -> firstGroupOf(one) <= group && group <= lastGroupOf(one))
             .toList();
     if (!its.isEmpty()) {
       Report report = new Report(group, context.self(), its);
