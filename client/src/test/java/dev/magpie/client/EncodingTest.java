@@ -136,6 +136,8 @@ class EncodingTest {
   @Test
   void aSecondReceiptForABatchChangesNothing() {
     World world = new World(1);
+    world.load(1_000);
+    // The client leaves a, whose receipt then comes before that of b.
     world.a.saveMs = 700;
     world.b.saveMs = 200;
     world.load(3_000);
