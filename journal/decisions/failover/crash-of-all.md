@@ -1,6 +1,6 @@
 # Where the time goes after a crash of all nodes
 
-Status: in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog.
+Status: in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog. Later: [senders wait until the groups serve](start-gate.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Warming up a first takeover
 
-Status: in force. Not yet. Nodes rehearse a fence and a replay; the voters' leader is still a cold heir.
+Status: partly overturned. Nodes still rehearse a fence. [Following](follow-by-default.md) replaced the rehearsed replay, and the voters' leader is [no longer the first heir](quick-takeover.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # When a standby replays
 
-Status: partly overturned. At 0.3 s of silence, before it has the log. Later: [One detector](one-detector.md) replaced the other rules.
+Status: overturned. The first standby now [follows the log](follow-by-default.md). Before that it began at 0.3 s of silence, and [One detector](one-detector.md) replaced the other rules.
 
 ## The problem
 

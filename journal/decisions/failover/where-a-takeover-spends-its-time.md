@@ -1,6 +1,6 @@
 # Where a takeover spends its time
 
-Status: in force. The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs.
+Status: in force. The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs. Later: [the first standby follows](follow-by-default.md).
 
 ## The problem
 

@@ -1,0 +1,81 @@
+# A takeover, step by step
+
+Status: in force. Each step was shortened by its trace. The goal of 0.6 s is met at 3 M events/s; those of 0.7 s at 12 M and 1 s at 20 M are not.
+
+## The problem
+
+[Following](follow-by-default.md) removes the replay, and left results of 0.7 to 1.2 s. The goals are for the worst result when a node falls silent at a window's end.
+
+## The method
+
+Five nodes had two cores each of a 32-core virtual EPYC, with 6,000 sources. At every third close a node was stopped for 5 s, between 100 ms before the end and 20 ms after it.
+The first was the publisher, and the second was then killed and restarted. Every answer was checked. The nodes logged [their steps](../../measurements/where-the-time-goes.md).
+**Each row below is one run, and the changes were not measured one by one.** A step's gain is read from the traces.
+
+## The steps
+
+Times are ms after the window's end. "Before" is from the traces of 0.5.0 and of the first attempts. "Now" is 3 M/s in the first row of the results.
+
+| Step | Before | Now | At least | What was changed |
+|---|---|---|---|---|
+| The silence ends | 335 | 135 to 245 | 185: the next heartbeat, a round through witnesses, and a pause that is borne | While a result is due a standby bears 300 ms, not 400 |
+| The claim | 5 to 25 later; **300** if the node reached ZooKeeper through the dead one | 3 to 40 later | 2: one vote | It leaves a suspected voter at once |
+| The fence and the new ledger | 50 to 130 later; 300 on the voters' leader | 50 to 90 later | 15: seven votes and two syncs in a row | The idle leader is not first in line |
+| The replay | 300 to 900 | 3 to 20 | 5 | Following |
+| The clients come | 420 to 510, three quarters by way of another node | from 270, straight to the heir | the claim | 250 ms at a window's end, and a greeting that names the heir |
+| The wait for news ends | 150 after serving | 150 after the claim | 20 | It counts from the claim |
+| Sealed and summarised | | 10 to 40 later | 10 | A new owner looks every 10 ms |
+| Gathered | 5 to 60 later, or **335** | 5 to 60 later | 5 | A request is not left with the old owner |
+| Ranked, with the second round | 13 to 80 | 13 to 15 | 10 | The publisher's standby rehearses |
+| Stored and shown | **160** | 15 to 33 | 5: two syncs | No wait for a silent member's spare copy |
+
+The least times are estimates, and add up to about 270 ms.
+
+**The silence.** A timeout of 200 ms everywhere had made clients move twice on full processors. A short one matters only while a result waits, which is a few percent of the time, so it applies only then.
+It also needs evidence. Most of the panel must have *answered* the round in which witnesses were asked, and no other process may be filling the standby's processors.
+The first version took a panel that had just been asked for one that had answered. Both sides of a split then took logs, which `aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce` showed.
+The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure outside the windows of the faults, in 49 measured windows at 3 to 20 M/s and their warm-ups.
+A closed connection is no evidence here: the kernel of a stopped process keeps it open, and a dead machine sends nothing.
+
+**The claim.** We expected the death of the voters' leader to be the longest path. It costs nothing among five machines, since the leader owns no logs: the result came after 0.28 s.
+The long path was a *follower's* death, for a node without a vote whose session used that follower. The session's own watch takes 100 + 200 + 200 ms, so in one trace a claim of 245 ms was made again at 543.
+That cause was inferred from the times and the code. It did not recur in the eight faults after the change.
+With fewer than five machines the leader owns logs, and its failure still waits for an election.
+
+**The heir.** On one-core nodes the leader, which had never run an owner's code, served its group at 889 ms and had its part at 1,556. The other three heirs had theirs by 551.
+To put it last took it out of a line of three altogether, and then nobody relieved four owners that all hung. So it is second.
+
+**The clients.** A node that knows a connection's source greets it again, with the group's first standby first in its list. That needs no new field, and older clients are not told.
+At 12 M/s the clients' moves in a run fell from 25,097 to 14,308, and their repeated batches from 40,796 to 20,376. A node says after 100 to 150 ms that it holds a batch, where it took 150 to 200.
+
+**The gathering.** The publisher could see a claim before the claimant did. The heir then passed the request on to the dead owner, and sat out the whole wait. The parts were ready at 488 ms, and gathered at 823.
+
+**The result's append.** The logs of results and summaries write once a window, so they found the dead member only with that entry: 50 ms for the summary and 100 for the result. Probes had known it for long.
+
+**The publisher's standby** makes a result of its own groups' parts a second after each real one, with the baseline from the log. That replaces two replays at each node's start.
+It does not keep the baseline: to read it after the fence takes 8 to 30 ms, and the new publisher then still waits for the groups.
+
+## The results
+
+| Code | Rate | Results after the faults, s | Host's wait, CPU-s | Notes |
+|---|--:|---|--:|---|
+| Without form 6, the session's move and the named heir | 3 M | 0.58, 0.28 (the leader), 0.41 | 1 | |
+| The same | 12 M | 2.0, 2.63, 7.1 | 188 | overloaded; 1.3% of a window redated, three marked |
+| With form 6 | 12 M | 1.13, 1.25, 2.62 | 14 | |
+| The same | 20 M | 1.57, 0.59 | 1 | |
+| All changes | 12 M | 1.06, 0.68, 1.20 | 112 | |
+| The same | 20 M | 0.91, 3.17, 5.02 | 45 | see below; 1.4% redated, four marked |
+| The same, in three zones | 3 M | 1.43, 1.36 | 4 | |
+
+Unless a note says so, nothing was redated or marked. No result was partial or wrong.
+
+In the bad run at 20 M/s, the worst results came *without* a fault: 5.3 and 14.9 s, each in the window after the failed node had got its logs back.
+
+## What is left
+
+- **From serving to the seal takes 100 to 400 ms at 12 and 20 M/s,** and is now the largest step. It is longest on a node that inherits two groups. The optimising compiler takes a fifth to a quarter of the survivors' CPU just then, since a first fault takes branches that it has never seen.
+  [Options for that](../../measurements/compilers.md) cost more than they gain.
+- **Heirs take their ledgers' ids from one counter,** by compare-and-set, so their fences end one after another. With 48 ms for each call to the voters, a simulated takeover's last fence ended 750 ms after its first.
+- **In three zones** a receipt needs every copy, and a ledger leaves a silent member only after a second. That second is the whole difference.
+- **The clients for Python and Node** still leave after 400 ms, for any node. They give their connection up when they do, so a false alarm costs them more.
+- **Copies for repair do not rest** while a result is due. They took up to 5% of the CPU in the close after a fault's.
