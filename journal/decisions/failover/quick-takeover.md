@@ -14,7 +14,7 @@ The first was the publisher, and the second was then killed and restarted. Every
 
 ## The steps
 
-Times are ms after the window's end. "Before" is from the traces of 0.5.0 and of the first attempts. "Now" is 3 M/s in the first row of the results.
+Times are ms after the window's end. "Before" is from the traces of 0.5.0 and of the first attempts. "Now" is from the runs at 3 M/s. The clients' times are reckoned from their timers, and were not traced.
 
 | Step | Before | Now | At least | What was changed |
 |---|---|---|---|---|
@@ -34,7 +34,7 @@ The least times are estimates, and add up to about 270 ms.
 **The silence.** A timeout of 200 ms everywhere had made clients move twice on full processors. A short one matters only while a result waits, which is a few percent of the time, so it applies only then.
 It also needs evidence. Most of the panel must have *answered* the round in which witnesses were asked, and no other process may be filling the standby's processors.
 The first version took a panel that had just been asked for one that had answered. Both sides of a split then took logs, which `aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce` showed.
-The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure outside the windows of the faults, in 49 measured windows at 3 to 20 M/s and their warm-ups.
+The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure more than five seconds from a fault, in the seven runs below: 50 measured windows at 3 to 20 M/s, and their warm-ups.
 A closed connection is no evidence here: the kernel of a stopped process keeps it open, and a dead machine sends nothing.
 
 **The claim.** We expected the death of the voters' leader to be the longest path. It costs nothing among five machines, since the leader owns no logs: the result came after 0.28 s.
