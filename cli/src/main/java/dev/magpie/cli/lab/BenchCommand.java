@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand implements Callable<Integer> {
-  private static final List<String> MODES = List.of("steady", "max-rate", "kill", "pause");
+  private static final List<String> MODES = List.of("steady", "max-rate", "kill", "pause", "slow");
   private static final List<String> LOCAL_OPTIONS =
       List.of(
           "--nodes",
@@ -63,9 +63,16 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--mode",
       paramLabel = "M",
       description =
-          "steady (the default); max-rate, which searches from --rate for the highest; or kill or"
-              + " pause, which do that to one node after another at a window's close.")
+          "steady (the default); max-rate, which searches from --rate for the highest; kill or"
+              + " pause, which do that to one node after another at a window's close; or slow,"
+              + " which leaves one owner only --share of its time.")
   private String mode = "steady";
+
+  @Option(
+      names = "--share",
+      paramLabel = "X",
+      description = "The part of each 100 ms for which the slow node runs (0.35).")
+  private double share = 0.35;
 
   @Option(names = "--duration", paramLabel = "D", description = "How long to measure (60s).")
   private String duration = "60s";
@@ -146,6 +153,12 @@ public final class BenchCommand implements Callable<Integer> {
     if (faultKind() != null && (!urls.isEmpty() || nodes < 3)) {
       throw new IllegalArgumentException("--mode " + mode + " needs 3 or more local nodes");
     }
+    if (!(share > 0 && share < 1)) {
+      throw new IllegalArgumentException("--share must lie between 0 and 1");
+    }
+    if (!mode.equals("slow") && spec.commandLine().getParseResult().hasMatchedOption("--share")) {
+      throw new IllegalArgumentException("--share is for --mode slow");
+    }
     for (String option : LOCAL_OPTIONS) {
       if (!urls.isEmpty() && spec.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new IllegalArgumentException(option + " is for a local cluster, not with --url");
@@ -157,6 +170,7 @@ public final class BenchCommand implements Callable<Integer> {
     return switch (mode) {
       case "kill" -> NodeFaults.Kind.KILL;
       case "pause" -> NodeFaults.Kind.PAUSE;
+      case "slow" -> NodeFaults.Kind.SLOW;
       default -> null;
     };
   }
@@ -184,7 +198,7 @@ public final class BenchCommand implements Callable<Integer> {
               () -> cluster.nodes().stream().flatMap(node -> node.process().stream()).toList(),
               this::say);
       NodeFaults.Kind kind = faultKind();
-      return bench.run(plan, kind == null ? null : new NodeFaults(cluster, kind));
+      return bench.run(plan, kind == null ? null : new NodeFaults(cluster, kind, share));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.magpie.lab.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.lab.load.WallClock;
 import dev.magpie.server.config.FirstMembers;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
@@ -41,6 +42,7 @@ public final class LocalNode {
   private static final long PORT_RELEASE_MS = 3_000;
   private static final long DUMP_MS = 5_000;
   private static final String END_OF_DUMP = "JNI global refs";
+  private static final long QUOTA_PERIOD_MS = 100;
   private static final int POLL_MS = 10;
   private static final int KILLED_STATUS = 128 + 9;
 
@@ -197,6 +199,23 @@ public final class LocalNode {
 
   public void resume() throws IOException, InterruptedException {
     signal("CONT");
+  }
+
+  /**
+   * Lets the node run for only this share of each tenth of a second, as a CPU quota does. Returns
+   * at that time of day, with the node running.
+   */
+  public void throttle(double share, long untilMs) throws IOException, InterruptedException {
+    try {
+      for (long fromMs = System.currentTimeMillis(); fromMs < untilMs; fromMs += QUOTA_PERIOD_MS) {
+        WallClock.sleepUntil(fromMs);
+        pause();
+        WallClock.sleepUntil(fromMs + Math.round((1 - share) * QUOTA_PERIOD_MS));
+        resume();
+      }
+    } finally {
+      resume();
+    }
   }
 
   /** Deletes all the state of a node that is down. */

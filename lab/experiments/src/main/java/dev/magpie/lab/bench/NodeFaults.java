@@ -12,15 +12,18 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Takes one node after another down around a window's close, beginning with the publisher. Each
- * comes back, and the cluster is ready again, before the next goes.
+ * comes back, and the cluster is ready again, before the next goes. Or it makes one owner slow for
+ * the whole measurement.
  */
 public final class NodeFaults {
   public enum Kind {
     KILL,
-    PAUSE
+    PAUSE,
+    SLOW
   }
 
   // A fault falls between this long before a window's end and this long after its grace.
@@ -30,9 +33,12 @@ public final class NodeFaults {
 
   private final LocalCluster cluster;
   private final Kind kind;
+  private final double share;
   private final List<BenchReport.Fault> done = new CopyOnWriteArrayList<>();
 
-  public NodeFaults(LocalCluster cluster, Kind kind) {
+  /** {@code share} is the part of its time for which a slow node runs. */
+  public NodeFaults(LocalCluster cluster, Kind kind, double share) {
+    this.share = share;
     this.cluster = cluster;
     this.kind = kind;
   }
@@ -42,6 +48,36 @@ public final class NodeFaults {
   }
 
   void run(Schedule schedule, long graceMs, long seed, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    if (kind == Kind.SLOW) {
+      slowOne(schedule, seed, progress);
+    } else {
+      failInTurns(schedule, graceMs, seed, progress);
+    }
+  }
+
+  /** The owner of a random group, from the middle of the first window until the last has closed. */
+  private void slowOne(Schedule schedule, long seed, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Layout layout = schedule.layout();
+    long endMs = layout.endOf(schedule.measuredFrom());
+    WallClock.sleepUntil(endMs - layout.windowMs() / 2);
+    List<String> owners =
+        new ClusterApi(cluster.urls())
+            .read(NodeApi::status).groups().stream()
+                .flatMap(group -> Stream.ofNullable(group.owner()))
+                .toList();
+    if (owners.isEmpty()) {
+      throw new IOException("no group has an owner");
+    }
+    LocalNode node = cluster.node(owners.get(new SplittableRandom(seed).nextInt(owners.size())));
+    long offsetMs = System.currentTimeMillis() - endMs;
+    done.add(new BenchReport.Fault("slow", node.id(), schedule.measuredFrom(), offsetMs));
+    progress.accept("%s runs for %d%% of its time".formatted(node.id(), Math.round(100 * share)));
+    node.throttle(share, schedule.measuredToMs() + REST_MS);
+  }
+
+  private void failInTurns(Schedule schedule, long graceMs, long seed, Consumer<String> progress)
       throws IOException, InterruptedException {
     Layout layout = schedule.layout();
     SplittableRandom random = new SplittableRandom(seed);

@@ -15,6 +15,7 @@ public enum FaultKind {
   PAUSE(ProcessFaults::pause),
   PAUSE_SEVERAL(ProcessFaults::pauseSeveral),
   SLOW_NODE(ProcessFaults::slowNode),
+  QUOTA(ProcessFaults::quota),
   CLOCK(ProcessFaults::clock),
   CLOCK_AND_CRASH(ProcessFaults::clockAndCrash),
   LOST_AND_CRASH(LostNodeFaults::crash),

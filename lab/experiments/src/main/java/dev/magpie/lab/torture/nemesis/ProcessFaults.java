@@ -87,6 +87,13 @@ final class ProcessFaults {
     }
   }
 
+  /** The node answers every heartbeat, but may be too slow for its logs. */
+  static void quota(Scene scene) throws IOException, InterruptedException {
+    int percent = scene.oneOf(10, 20, 35, 50, 70);
+    scene.beginLone("quota of " + percent + "% for " + scene.victim().id());
+    scene.victim().throttle(percent / 100.0, System.currentTimeMillis() + 15_000);
+  }
+
   /** One clock or two, which may be a majority of the voters, and may agree. */
   static void clock(Scene scene) throws IOException, InterruptedException {
     List<LocalNode> victims = scene.nodes().subList(0, scene.oneOf(1, 2));
