@@ -45,6 +45,19 @@ final class NodeBook {
     failures.put(url, new Failure(nowMs, Math.min(shunMs, MAX_SHUN_MS)));
   }
 
+  /** The node has saved a batch after it was left, so it was only slow. */
+  void forgive(String url) {
+    failures.remove(url);
+  }
+
+  /** The node works. Once it has done so for as long as it was shunned, it starts afresh. */
+  void works(String url, long nowMs) {
+    Failure failure = failures.get(url);
+    if (failure != null && nowMs >= failure.atMs + 2 * failure.shunMs) {
+      forgive(url);
+    }
+  }
+
   boolean shuns(String url, long nowMs) {
     Failure failure = failures.get(url);
     return failure != null && nowMs < failure.atMs + failure.shunMs;

@@ -144,11 +144,20 @@ final class Route {
   }
 
   /** The current node has given a receipt, so it works, even if it had stalled. */
-  void confirmed() {
+  void confirmed(Link link, long nowMs) {
+    nodes.works(link.url(), nowMs);
     closeEarlierLinks();
     if (searching) {
       endSearch();
     }
+  }
+
+  /**
+   * A node that was left has given a receipt after all. To go round it would make it no quicker,
+   * and carry each batch twice, so the next hint may lead back to it.
+   */
+  void answeredLate(Link link) {
+    nodes.forgive(link.url());
   }
 
   /** The current node names a better one. */

@@ -520,6 +520,38 @@ class SenderTest {
     world.assertAllSavedOnce();
   }
 
+  /** The others have to ask it too, so their receipts are no sooner. */
+  @Test
+  void anOwnerThatWasOnlySlowIsReturnedToWithTheNextHint() {
+    World world = new World();
+    world.b.hint = "a";
+    world.c.hint = "a";
+    world.load(1_000);
+    world.host.nodes.values().forEach(node -> node.saveMs = 750);
+    world.load(1_000);
+    assertThat(world.sender.node()).get().isNotEqualTo("a");
+
+    world.load(2_900);
+    assertThat(world.sender.node()).contains("a");
+    world.load(20_000);
+    assertThat(world.sender.stats().moves()).isEqualTo(2);
+  }
+
+  @Test
+  void anOwnerThatStallsNowAndThenIsNeverShunnedForLong() {
+    World world = new World();
+    world.b.hint = "a";
+    world.c.hint = "a";
+    for (int stall = 0; stall < 5; stall++) {
+      world.load(10_000);
+      assertThat(world.sender.node()).contains("a");
+      world.a.state = State.PAUSED;
+      world.load(1_000);
+      assertThat(world.sender.node()).get().isNotEqualTo("a");
+      world.a.state = State.UP;
+    }
+  }
+
   @Test
   void aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWindowWaits() {
     World world = new World();

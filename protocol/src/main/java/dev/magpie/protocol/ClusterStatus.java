@@ -92,8 +92,8 @@ public record ClusterStatus(
    * A member of the cluster.
    *
    * @param release absent while it is down
-   * @param handicap the load that it is taken to have besides its logs, where an average log is 10;
-   *     negative if its machine has more room than others
+   * @param handicap {@link #ONE_LOG} for each log that it takes fewer than the busiest node has,
+   *     because it has been late or has just started
    * @param cpuMs the CPU time of the node's process so far
    * @param storedBytes what its storage holds on disk
    * @param shortSegments its log segments of which it has no whole copy yet, or which too few
@@ -113,6 +113,8 @@ public record ClusterStatus(
       long storedBytes,
       int shortSegments,
       Traffic traffic) {
+    public static final int ONE_LOG = 10;
+
     public boolean has(String role) {
       return roles.contains(role);
     }

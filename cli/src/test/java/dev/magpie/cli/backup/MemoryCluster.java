@@ -117,7 +117,7 @@ final class MemoryCluster implements AutoCloseable {
     this.publisher = publisher;
     this.firstWindow = firstWindow;
     this.retentionMs = retentionMs;
-    Member self = new Member("n", "m", null, Set.of(), "", "", "", Availability.READY, false, null);
+    Member self = new Member("n", "m", null, Set.of(), "", "", "", Availability.READY);
     ClusterView view =
         new ClusterView(
             new TreeMap<>(Map.of("n", self)),

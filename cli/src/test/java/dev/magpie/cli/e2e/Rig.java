@@ -22,7 +22,6 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -223,7 +222,7 @@ final class Rig implements AutoCloseable {
 
   /**
    * No log would be better off elsewhere, so without handicaps the shares differ by one at most. On
-   * a busy machine nodes do get handicaps, and keep them.
+   * a busy machine nodes do get handicaps, and so does one that has just started.
    */
   private static void assertFairShares(
       ClusterStatus status, List<String> owners, List<String> holders) {
@@ -231,7 +230,7 @@ final class Rig implements AutoCloseable {
     for (ClusterStatus.Node node : status.nodes()) {
       if (owners.contains(node.id())) {
         loads.put(
-            node.id(), node.handicap() + Guidance.EVEN * Collections.frequency(holders, node.id()));
+            node.id(), node.handicap() + ClusterStatus.Node.ONE_LOG * Collections.frequency(holders, node.id()));
       }
     }
     if (owners.size() >= 5) {
@@ -242,7 +241,7 @@ final class Rig implements AutoCloseable {
           .findFirst()
           .ifPresent(leader -> loads.remove(leader.id()));
     }
-    int tooMuch = Collections.min(loads.values()) + Guidance.EVEN * 3 / 2;
+    int tooMuch = Collections.min(loads.values()) + ClusterStatus.Node.ONE_LOG * 3 / 2;
     assertThat(holders).as("%s", status).allMatch(id -> requireNonNull(loads.get(id)) < tooMuch);
   }
 

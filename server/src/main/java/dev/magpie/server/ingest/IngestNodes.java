@@ -1,5 +1,7 @@
 package dev.magpie.server.ingest;
 
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Crowd;
 import dev.magpie.server.contracts.cluster.Member;
@@ -34,6 +36,18 @@ public record IngestNodes(ClusterView view, List<Member> nodes) {
         .filter(fit)
         .limit(Crowd.SMALL)
         .toList();
+  }
+
+  /**
+   * By how much this node divides its credit for the group. If clients are led to the group's
+   * owner, all other nodes are only ways round it, and together get twice what it has. They need
+   * that much for the backlog of a takeover.
+   */
+  public int sharesOf(int group, Layout layout, String self) {
+    Member owner = view.ownerOf(Context.groupLog(group));
+    boolean wholeRows = layout.spread() % layout.groups() == 0;
+    boolean leadsAway = wholeRows && owner != null && owner.has(Role.INGEST) && !owner.id().equals(self);
+    return leadsAway ? Math.max(1, nodes.size() / 2) : 1;
   }
 
   /**

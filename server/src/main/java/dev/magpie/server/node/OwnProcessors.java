@@ -34,23 +34,20 @@ final class OwnProcessors implements Processors {
   private static final String ALLOWED = "Cpus_allowed_list:";
 
   /** Time that a hypervisor took is in neither, so a full virtual machine counts as full. */
-  record Ticks(long used, long idle, boolean pinned) {
-    static final Ticks NONE = new Ticks(0, 0, false);
+  record Ticks(long used, long idle) {
+    static final Ticks NONE = new Ticks(0, 0);
 
     /** From the lines of /proc/stat, for a list of processors such as {@code 0-3,8}. */
     static Ticks of(List<String> stat, String allowed) {
       BitSet own = parse(allowed);
       long used = 0;
       long idle = 0;
-      boolean pinned = false;
       for (String line : stat) {
         String name = line.substring(0, Math.max(0, line.indexOf(' ')));
         if (!name.startsWith(CPU) || name.equals(CPU)) {
           continue;
         }
-        if (!own.get(Integer.parseInt(name.substring(CPU.length())))) {
-          pinned = true;
-        } else {
+        if (own.get(Integer.parseInt(name.substring(CPU.length())))) {
           long[] ticks =
               Arrays.stream(line.split(" ", 9), 1, 8).mapToLong(Long::parseLong).toArray();
           long waiting = ticks[3] + ticks[4];
@@ -58,7 +55,7 @@ final class OwnProcessors implements Processors {
           used += Arrays.stream(ticks).sum() - waiting;
         }
       }
-      return new Ticks(used, idle, pinned);
+      return new Ticks(used, idle);
     }
 
     double busySince(Ticks earlier) {
@@ -88,11 +85,10 @@ final class OwnProcessors implements Processors {
   private final List<Thread> computeThreads = new CopyOnWriteArrayList<>();
   private final Executor compute;
   private String allowed = readAllowed();
-  private Ticks last = readTicks();
-  private Ticks sample = last;
+  private Ticks sample = readTicks();
   private long sampledNanos = System.nanoTime();
   private boolean full;
-  private Ticks glance = last;
+  private Ticks glance = sample;
   private long glancedNanos = sampledNanos;
   private long ownNanos = system.getProcessCpuTime();
   // When a glance last found no contention.
@@ -152,16 +148,6 @@ final class OwnProcessors implements Processors {
       }
     }
     return glancedNanos - idledNanos >= MOMENT_NANOS;
-  }
-
-  /** The JVM's figure knows a container's quota, but not to which processors it is pinned. */
-  @Override
-  public synchronized double busy() {
-    Ticks earlier = last;
-    last = readTicks();
-    double counted = last.busySince(earlier);
-    double reported = last.pinned() ? 0 : system.getCpuLoad();
-    return Math.min(1, reported > counted ? reported : counted);
   }
 
   @Override

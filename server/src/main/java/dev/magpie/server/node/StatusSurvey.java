@@ -19,6 +19,8 @@ import dev.magpie.server.failover.takeover.LogState;
 import dev.magpie.server.result.publish.Publisher;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -222,6 +224,17 @@ final class StatusSurvey {
     return all.values();
   }
 
+  private int handicapOf(Member node) {
+    Integer most = node.mostLogs();
+    if (most == null) {
+      return 0;
+    }
+    Map<String, Integer> logs = new HashMap<>();
+    view.owners().values().forEach(log -> logs.merge(log.owner(), 1, Integer::sum));
+    logs.put(node.id(), most);
+    return ClusterStatus.Node.ONE_LOG * (Collections.max(logs.values()) - most);
+  }
+
   private ClusterStatus.Node describe(Member node) {
     Report report = reports.getOrDefault(node.id(), SILENCE);
     return new ClusterStatus.Node(
@@ -236,7 +249,7 @@ final class StatusSurvey {
         reports.containsKey(node.id()),
         report.release(),
         view.guidance().isDraining(node.id()),
-        view.guidance().handicapOf(node.id()),
+        handicapOf(node),
         report.cpuMs(),
         report.storedBytes(),
         report.shortSegments(),

@@ -27,16 +27,15 @@ class OwnProcessorsTest {
             "cpu12 60 0 0 50 0 0 0 0 0 0",
             "ctxt 1234");
     assertThat(Ticks.of(stat, "1").busySince(Ticks.NONE)).isEqualTo(1);
-    assertThat(Ticks.of(stat, "1-2,12")).isEqualTo(new Ticks(220, 60, true));
-    assertThat(Ticks.of(stat, "0-15").pinned()).isFalse();
+    assertThat(Ticks.of(stat, "1-2,12")).isEqualTo(new Ticks(220, 60));
     assertThat(Ticks.NONE.busySince(Ticks.NONE)).isZero();
   }
 
   @Test
   void aBurstOfThisProcessAloneIsNoContention() {
-    Ticks full = new Ticks(20, 0, false);
+    Ticks full = new Ticks(20, 0);
     assertThat(full.contendedSince(Ticks.NONE, 180_000_000)).isFalse();
     assertThat(full.contendedSince(Ticks.NONE, 100_000_000)).isTrue();
-    assertThat(new Ticks(15, 5, false).contendedSince(Ticks.NONE, 0)).isFalse();
+    assertThat(new Ticks(15, 5).contendedSince(Ticks.NONE, 0)).isFalse();
   }
 }

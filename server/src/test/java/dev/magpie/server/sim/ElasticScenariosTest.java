@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.Context;
-import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.failover.placement.Drains;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,31 +84,6 @@ class ElasticScenariosTest {
         world.hosts.stream().<CompletableFuture<?>>map(host -> drain(host)).toList();
     assertCompleteFor(world, 5000, FRESH_MS);
     assertThat(drains).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
-  }
-
-  @RepeatedTest(SEEDS_IF_SLOW)
-  void hotGroupsThatShareANodePartAndThenStay() {
-    Simulation world = settled(seed, new Plan(4, 4, rowsAsGroups(), 600_000));
-    Host crowded = world.ownerOf(Context.groupLog(0));
-    List<Integer> hot =
-        IntStream.range(0, 12)
-            .filter(group -> world.ownerOf(Context.groupLog(group)).equals(crowded))
-            .limit(2)
-            .boxed()
-            .toList();
-    for (int group : hot) {
-      Source source = sourceOf(world, group);
-      world.scheduler.every(250, () -> source.send(world.scheduler.between(400, 800), 20));
-    }
-    assertCompleteFor(world, 60_000, FRESH_MS);
-    assertThat(hot.stream().map(group -> world.ownerOf(Context.groupLog(group))).distinct())
-        .hasSize(2);
-
-    long claims = world.metadata.claims();
-    Guidance guidance = world.metadata.truth().guidance();
-    assertCompleteFor(world, 60_000, FRESH_MS);
-    assertThat(world.metadata.claims()).isEqualTo(claims);
-    assertThat(world.metadata.truth().guidance()).isEqualTo(guidance);
   }
 
   @RepeatedTest(SEEDS_IF_SLOW)

@@ -32,6 +32,8 @@ class FailoverRulesTest {
   private static final String DETECTOR = "failover/takeover/FailureDetector";
   private static final String STANDBY = "failover/takeover/Standby";
   private static final String CONTROLLER = "failover/takeover/FailoverController";
+  private static final String LATENESS = "failover/placement/Lateness";
+  private static final String LIMIT = "failover/placement/LogLimit";
   private static final String OWNED = "failover/takeover/OwnedLogs";
 
   /** The scenario is named by the start of its class's name and of its own. */
@@ -452,6 +454,15 @@ class FailoverRulesTest {
             CONTROLLER,
             "duties.whenLoopsTurn()",
             "CompletableFuture.completedFuture(null)"),
+        new Rule("a late owner gives logs away at once", "LateOwner.aLatePublisher", LIMIT, "lateness.isLate()", "false"),
+        new Rule("a late publisher gives up the results first", "LateOwner.aLatePublisher", LIMIT, "inTurn.add(0, Context.RESULTS_LOG)", "inTurn.add(Context.RESULTS_LOG)"),
+        new Rule("a late node follows no log", "LateOwner.ofThreeNodes", STANDBY, "mayFollow &&", ""),
+        new Rule("a surge on one node may pass", "LateOwner.aBriefSurge", LATENESS, "recentRate > 2 * usualRate", "false"),
+        new Rule("a node that is late again waits longer", "LateOwner.aMachineThatStaysSlow", LIMIT, "firstPauseMs << doublings", "firstPauseMs"),
+        new Rule("a log that made its last owner late stays", "LateOwner.aGroupThatIsTooHeavy", LIMIT, "inTurn.removeAll(inherited);", ""),
+        new Rule("the link is part of a batch's wait", "LateOwner.aSlowLink", LATENESS, "Heard::linkMs", "one -> 0"),
+        new Rule("late parts are lateness too", "LateOwner.aMachineThatIsSlowOnly", LATENESS, "heldMs >= 3 * LATE_MS", "false"),
+        new Rule("late parts count only beside slow probes", "LateOwner.partsThatAreLate", LATENESS, "heldMs >= 3 * LATE_MS", "true"),
         new Rule(
             "the voters' leader owns no logs",
             "Failover.theFailureOfTheVotersLeader",

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Senders that behave like the Java client. Each has events at a steady pace, sends them every half
@@ -21,6 +22,9 @@ final class Fleet {
     long stallMs;
 
     boolean dead;
+
+    // If not negative, its place in the interval. Otherwise all send together.
+    private long phaseMs = -1;
 
     private Sender(String name, long gapMs) {
       this.gapMs = gapMs;
@@ -44,7 +48,8 @@ final class Fleet {
       source.send(events);
       long untilEndMs = layout.endOf(layout.windowOf(nowMs)) - nowMs;
       long lateMs = stallMs + scheduler.between(10, 30);
-      scheduler.after(untilEndMs <= INTERVAL_MS ? untilEndMs + lateMs : INTERVAL_MS, this::cut);
+      long pauseMs = INTERVAL_MS - (phaseMs < 0 ? 0 : Math.floorMod(nowMs - phaseMs, INTERVAL_MS));
+      scheduler.after(untilEndMs <= pauseMs ? untilEndMs + lateMs : pauseMs, this::cut);
     }
   }
 
@@ -61,7 +66,25 @@ final class Fleet {
 
   /** Adds a sender that has an event in every so many ms. */
   Sender add(long gapMs, boolean watermarks) {
-    Sender sender = new Sender("fleet-" + senders.size(), gapMs);
+    return add("fleet-" + senders.size(), gapMs, watermarks);
+  }
+
+  /** Adds one with watermarks and a rhythm of its own, whose row begins in this group. */
+  Sender addTo(int group, long gapMs) {
+    String name =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> "fleet-" + world.sources.size() + "-" + i)
+            .filter(each -> layout.groupOf(layout.rowStartOf(each)) == group)
+            .findFirst()
+            .orElseThrow();
+    Sender sender = add(name, gapMs, true);
+    sender.phaseMs = scheduler.between(0, INTERVAL_MS - 1);
+    sender.source.saysWhatIsSettled();
+    return sender;
+  }
+
+  private Sender add(String name, long gapMs, boolean watermarks) {
+    Sender sender = new Sender(name, gapMs);
     if (watermarks) {
       sender.source.sendWatermarks(0);
     }

@@ -158,7 +158,8 @@ final class Host {
             id,
             Availability.READY,
             false,
-            shared);
+            shared,
+ null);
   }
 
   long wallMs() {
@@ -178,6 +179,14 @@ final class Host {
   void hasCapacity(long bytesPerMs) {
     readBytesPerMs = bytesPerMs;
     groupBytesPerMs = bytesPerMs;
+  }
+
+  /** It runs for only so much of each 100 ms, as under a CPU quota. */
+  void throttle(long percent, long ms) {
+    if (ms > 0) {
+      paused.lastFor(Math.min(ms, 100 - percent));
+      scheduler.after(100, () -> throttle(percent, ms - 100));
+    }
   }
 
   /** Reading costs the same whether or not the request is then saved. */

@@ -245,13 +245,13 @@ final class Metadata {
     }
 
     @Override
-    public CompletableFuture<Void> announce(Availability availability) {
+    public CompletableFuture<Void> announce(Availability availability, @Nullable Integer mostLogs) {
       Supplier<Boolean> write =
           () -> {
             // A session's writes never land after those of the node's next session.
             Member self = members.get(life.host.id);
             if (equals(clients.get(life.host.id)) && self != null && !self.leaving()) {
-              members.put(self.id(), self.with(availability));
+              members.put(self.id(), self.with(availability, mostLogs));
               changed();
             }
             return true;

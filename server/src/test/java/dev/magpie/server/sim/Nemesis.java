@@ -4,7 +4,6 @@ import dev.magpie.server.Context;
 import dev.magpie.server.failover.placement.Drains;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Starts the nodes and does them harm. Each run has its own few kinds of fault, and its own pace.
@@ -16,7 +15,7 @@ final class Nemesis {
     CRASH_OF_ALL,
     CLEAN_RESTART,
     DRAIN,
-    UNEVEN_WEIGHTS,
+    QUOTA,
     PAUSE,
     SLOW_PROCESSOR,
     ISOLATION,
@@ -108,11 +107,7 @@ final class Nemesis {
                   dice.reach(Rare.DRAIN_REFUSED);
                 }
               });
-      case UNEVEN_WEIGHTS -> {
-        String log = Context.groupLog((int) dice.between(0, world.plan.layout().groups() - 1));
-        int weight = (int) dice.between(1, 60);
-        world.metadata.amend(old -> old.withWeights(Map.of(log, weight)));
-      }
+      case QUOTA -> host.throttle(dice.between(10, 70), ms);
       case PAUSE -> host.paused.lastFor(ms);
       case SLOW_PROCESSOR -> {
         host.cpuDelayMs = dice.upTo(300);

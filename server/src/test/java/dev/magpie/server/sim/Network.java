@@ -8,10 +8,12 @@ import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.failover.takeover.FailoverController.Offer;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries requests between nodes. Each message has its own delay, so any may overtake another. */
@@ -30,6 +32,9 @@ final class Network {
       poor = new Spell(scheduler);
     }
   }
+
+  /** A late reply is remembered for a while, and offers are repeated. */
+  private static final long LATE_OFFER_MS = 8000;
 
   private final Scheduler scheduler;
   private final List<Host> hosts;
@@ -75,6 +80,17 @@ final class Network {
     }
   }
 
+  private void judgeLateness(Host owner) {
+    scheduler.reach(Rare.LATE_OWNER);
+    Stream<Spell> ownLinks =
+        hosts.stream().flatMap(other -> Stream.of(link(owner, other).poor, link(other, owner).poor));
+    scheduler.check(
+        Stream.concat(Stream.of(owner.paused, owner.slowCpu, owner.groupsHang), ownLinks)
+            .anyMatch(fault -> fault.wasOnWithin(LATE_OFFER_MS)),
+        Promise.NO_NEEDLESS_MOVE,
+        () -> owner + " calls itself late");
+  }
+
   private final class Call<R> {
     private final Life asker;
     private final Host to;
@@ -89,6 +105,9 @@ final class Network {
 
     CompletableFuture<R> start(long timeoutMs) {
       asker.later(timeoutMs, () -> fail("timed out"));
+      if (request instanceof Offer offer && offer.late()) {
+        judgeLateness(asker.host);
+      }
       if (to.equals(asker.host)) {
         handle(asker);
       } else if (!asker.host.dropsRequests.test(request)) {

@@ -51,6 +51,8 @@ enum Promise {
   RETAINED,
   /** A request fails only for reasons that the world gave it. */
   NO_SURPRISE,
+  /** A node gives logs away as late only if its own threads or links have just been held up. */
+  NO_NEEDLESS_MOVE,
   /** Once faults stop, the cluster gets well by itself. */
   PROGRESS
 }

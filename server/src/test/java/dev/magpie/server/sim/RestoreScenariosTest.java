@@ -64,6 +64,8 @@ class RestoreScenariosTest {
     assertThat(outcomeOf(itsPast.lookFor(WINDOW))).contains("cannot tell");
     world.scheduler.runFor(5000);
 
+    // Or another reader might make it look first.
+    world.calls.mute();
     world.scheduler.runFor(60_000);
     assertThat(insist(this::addPiece).done()).isTrue();
     // It is back, but has not read the record.

@@ -90,6 +90,10 @@ final class Source {
     skip(1);
   }
 
+  void saysWhatIsSettled() {
+    saysWhatIsSettled = true;
+  }
+
   void neverSaysWhatIsSettled() {
     saysWhatIsSettled = false;
   }

@@ -17,6 +17,10 @@ final class Spell {
     return scheduler.nowMs() < endMs;
   }
 
+  boolean wasOnWithin(long ms) {
+    return endMs > 0 && scheduler.nowMs() < endMs + ms;
+  }
+
   long leftMs() {
     return endMs - scheduler.nowMs();
   }

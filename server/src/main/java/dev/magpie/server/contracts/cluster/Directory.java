@@ -2,6 +2,7 @@ package dev.magpie.server.contracts.cluster;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of the cluster and the owners of its logs, as seen by one node that has joined.
@@ -39,8 +40,14 @@ public interface Directory {
 
   /**
    * Tells all nodes. It does nothing if this one is already leaving, was replaced, or is no member.
+   *
+   * @param mostLogs see {@link Member#mostLogs}
    */
-  CompletableFuture<Void> announce(Availability availability);
+  CompletableFuture<Void> announce(Availability availability, @Nullable Integer mostLogs);
+
+  default CompletableFuture<Void> announce(Availability availability) {
+    return announce(availability, null);
+  }
 
   /**
    * Changes the latest guidance by compare-and-set, and gives it as it then was. The change may be

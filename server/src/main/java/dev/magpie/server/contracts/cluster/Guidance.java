@@ -2,7 +2,6 @@ package dev.magpie.server.contracts.cluster;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -12,9 +11,9 @@ import java.util.TreeMap;
  *
  * @param drainsBegun how many drains were ever begun, which numbers them from 1
  * @param drains by node, the number of its drain, until that is cancelled or the node is removed
- * @param weights by log, its load, where that differs from {@link #EVEN}
+ * @param weights only 0.5.0 writes them, and plans by them
  * @param seats the voters, once they differ from those that founded the cluster
- * @param handicaps by node, a weight that it is taken to carry besides its logs; may be negative
+ * @param handicaps likewise
  * @param spanAttributes by which the nodes read OpenTelemetry spans
  */
 public record Guidance(
@@ -27,9 +26,6 @@ public record Guidance(
   public static final Guidance NONE =
       new Guidance(
           0, new TreeMap<>(), new TreeMap<>(), List.of(), new TreeMap<>(), AttributeSchedule.NONE);
-
-  /** The weight of a group with the mean load. */
-  public static final int EVEN = 10;
 
   public Guidance {
     drains = Collections.unmodifiableSortedMap(new TreeMap<>(drains));
@@ -51,10 +47,6 @@ public record Guidance(
     return drains.containsKey(node);
   }
 
-  public int weightOf(String log) {
-    return weights.getOrDefault(log, EVEN);
-  }
-
   public Guidance withDrainOf(String node) {
     if (isDraining(node)) {
       return this;
@@ -70,19 +62,8 @@ public record Guidance(
     return new Guidance(drainsBegun, fewer, weights, seats, handicaps, spanAttributes);
   }
 
-  public Guidance withWeights(Map<String, Integer> changed) {
-    SortedMap<String, Integer> all = new TreeMap<>(weights);
-    all.putAll(changed);
-    all.values().removeIf(weight -> weight == EVEN);
-    return new Guidance(drainsBegun, drains, all, seats, handicaps, spanAttributes);
-  }
-
-  public int handicapOf(String node) {
-    return handicaps.getOrDefault(node, 0);
-  }
-
-  public Guidance withHandicaps(Map<String, Integer> all) {
-    return new Guidance(drainsBegun, drains, weights, seats, new TreeMap<>(all), spanAttributes);
+  public Guidance withoutWeights() {
+    return new Guidance(drainsBegun, drains, NONE.weights, seats, NONE.handicaps, spanAttributes);
   }
 
   public Guidance withSpanAttributes(AttributeSchedule now) {

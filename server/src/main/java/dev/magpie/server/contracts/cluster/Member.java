@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param storageAddress the {@code host:port} of its storage; meaningless without that role
  * @param small whether it has the memory for only a few groups
  * @param settings absent if it leaves them to the other members
+ * @param mostLogs how many logs it takes, because it has been late or has just started; absent if
+ *     it takes its share
  */
 public record Member(
     String id,
@@ -25,7 +27,8 @@ public record Member(
     String storageAddress,
     Availability availability,
     boolean small,
-    @Nullable SharedSettings settings) {
+    @Nullable SharedSettings settings,
+    @Nullable Integer mostLogs) {
   public Member {
     roles = Set.copyOf(roles);
   }
@@ -39,7 +42,7 @@ public record Member(
       String peerAddress,
       String storageAddress,
       Availability availability) {
-    this(id, machine, zone, roles, url, peerAddress, storageAddress, availability, false, null);
+    this(id, machine, zone, roles, url, peerAddress, storageAddress, availability, false, null, null);
   }
 
   public boolean has(Role role) {
@@ -54,11 +57,11 @@ public record Member(
     Set<Role> fewer = new HashSet<>(roles);
     fewer.remove(role);
     return new Member(
-        id, machine, zone, fewer, url, peerAddress, storageAddress, availability, small, settings);
+        id, machine, zone, fewer, url, peerAddress, storageAddress, availability, small, settings, mostLogs);
   }
 
-  public Member with(Availability news) {
+  public Member with(Availability news, @Nullable Integer most) {
     return new Member(
-        id, machine, zone, roles, url, peerAddress, storageAddress, news, small, settings);
+        id, machine, zone, roles, url, peerAddress, storageAddress, news, small, settings, most);
   }
 }

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A log's epoch is its entry's version plus one, so a claim is a single compare-and-set. */
 final class StoredDirectory implements Directory {
@@ -114,20 +115,20 @@ final class StoredDirectory implements Directory {
   }
 
   @Override
-  public CompletableFuture<Void> announce(Availability availability) {
+  public CompletableFuture<Void> announce(Availability availability, @Nullable Integer mostLogs) {
     String path = MEMBERS + "/" + id;
     return store
         .readLatest(path)
         .thenCompose(
             stored -> {
               Member self = stored.exists() ? Json.read(stored.bytes(), Member.class) : null;
-              if (self == null || self.leaving() || self.availability() == availability) {
+              if (self == null || self.leaving() || self.with(availability, mostLogs).equals(self)) {
                 return completedFuture(true);
               }
-              byte[] entry = Json.toBytes(self.with(availability));
+              byte[] entry = Json.toBytes(self.with(availability, mostLogs));
               return presence.writeUnlessReplaced(path, entry, stored.version());
             })
-        .thenCompose(done -> done ? completedFuture(null) : announce(availability));
+        .thenCompose(done -> done ? completedFuture(null) : announce(availability, mostLogs));
   }
 
   /** Replaces all that this node says of itself. */

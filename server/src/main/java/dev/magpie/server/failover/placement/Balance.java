@@ -1,9 +1,9 @@
 package dev.magpie.server.failover.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.magpie.server.contracts.cluster.ClusterView;
-import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,27 +16,14 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * Shares logs out among machines by weight, and each machine's share among its nodes. It moves few
- * of them from where they are.
- *
- * <p>Hot logs are spread first, with no regard to the others, which then fill the gaps. Owners make
- * the moves in any order and plan again meanwhile. Since light logs never push a hot one, no move
- * that is half made looks better undone.
+ * Shares logs out evenly among machines, and each machine's share among its nodes. It moves few of
+ * them from where they are. A node gets more than its limit only if no other has room.
  */
 final class Balance {
-  private static final int HOT = 2 * Guidance.EVEN;
-
-  /** A log's new node must end this much lighter than its old one was, to be worth a replay. */
-  private static final int MARGIN = Guidance.EVEN / 2;
-
-  /** A small node gets more logs than this only if no other node has room. */
   private static final int SMALL_NODE_LOGS = 2;
 
-  /** {@code now} is the weight of all that is owned; the others count what is placed so far. */
   private static final class Load {
-    int weight;
     int logs;
-    int now;
   }
 
   /** {@code siblings} are the bins of its machine, with itself. */
@@ -52,45 +39,46 @@ final class Balance {
       this.siblings = siblings;
     }
 
-    /** For how many logs it would lack the memory, if it had so many more. */
+    /** By how many logs it would be beyond its limit, if it had so many more. */
     int excessWith(int more) {
-      return node.small() ? Math.max(0, own.logs + more - SMALL_NODE_LOGS) : 0;
+      int most = node.small() ? SMALL_NODE_LOGS : Integer.MAX_VALUE;
+      return Math.max(0, own.logs + more - Math.min(most, requireNonNullElse(node.mostLogs(), most)));
     }
   }
 
   private static final Comparator<Bin> LIGHTEST_FIRST =
       Comparator.comparingInt((Bin bin) -> bin.excessWith(1))
-          .thenComparingInt(bin -> bin.machine.weight)
-          .thenComparingInt(bin -> bin.machine.now)
-          .thenComparingInt(bin -> bin.own.weight)
-          .thenComparingInt(bin -> bin.own.now);
+          .thenComparingInt(bin -> bin.machine.logs)
+          .thenComparingInt(bin -> bin.own.logs);
 
-  private record Move(String log, int weight, Bin from, Bin to) {
-    /** How much lighter the log's new machine would be than its old one was; or its new node. */
+  private record Move(String log, Bin from, Bin to) {
+    /** How many logs fewer its new machine would have than its old one had; or its new node. */
     int relief() {
       return from.machine.equals(to.machine)
-          ? from.own.weight - to.own.weight - weight
-          : from.machine.weight - to.machine.weight - weight;
+          ? from.own.logs - to.own.logs - 1
+          : from.machine.logs - to.machine.logs - 1;
     }
 
     boolean isWorthwhile() {
       int freed = from.excessWith(0) - to.excessWith(1);
-      return freed > 0 || (freed == 0 && relief() >= MARGIN);
+      return freed > 0 || (freed == 0 && relief() > 0);
     }
   }
 
   private static final Comparator<Move> MOST_PRESSING_LAST =
       Comparator.comparingInt((Move move) -> move.from.excessWith(0))
-          .thenComparingInt(move -> move.from.machine.weight)
-          .thenComparingInt(move -> move.from.own.weight)
-          .thenComparingInt(move -> move.weight * move.relief());
+          .thenComparingInt(move -> move.from.machine.logs)
+          .thenComparingInt(move -> move.from.own.logs)
+          .thenComparingInt(Move::relief);
 
   private final ClusterView view;
+  private final boolean hasLimits;
   private final Map<String, Bin> bins = new LinkedHashMap<>();
   private final Map<String, Bin> places = new HashMap<>();
 
   private Balance(ClusterView view, List<Member> nodes) {
     this.view = view;
+    this.hasLimits = nodes.stream().anyMatch(node -> node.mostLogs() != null);
     Map<String, Load> machines = new HashMap<>();
     Map<String, List<Bin>> siblings = new HashMap<>();
     for (Member node : nodes) {
@@ -102,38 +90,25 @@ final class Balance {
       bin.siblings.add(bin);
       bins.put(node.id(), bin);
     }
-    Map<String, Integer> handicaps = MachineHandicaps.byMachine(view);
-    machines.forEach((name, load) -> load.weight = handicaps.getOrDefault(name, 0));
   }
 
   /** Where each log should be. There must be a node. */
   static Map<String, Member> targets(ClusterView view, List<Member> nodes, List<String> logs) {
     Balance balance = new Balance(view, nodes);
-    for (String log : logs) {
-      balance
-          .homeOf(log)
-          .ifPresent(
-              bin -> {
-                bin.own.now += balance.weightOf(log);
-                bin.machine.now += balance.weightOf(log);
-              });
-    }
-    balance.spread(logs.stream().filter(log -> balance.weightOf(log) >= HOT).toList());
-    balance.spread(logs.stream().filter(log -> balance.weightOf(log) < HOT).toList());
+    balance.spread(logs);
     Map<String, Member> targets = new HashMap<>();
     balance.places.forEach((log, bin) -> targets.put(log, bin.node));
     return targets;
   }
 
   /**
-   * Ends, since each move lowers a sum of squares and raises none before it: that of the small
+   * Ends, since each move lowers a sum of squares and raises none before it: that of the
    * nodes' excesses, of the machines' loads, or of the nodes' loads.
    */
   private void spread(List<String> logs) {
     logs.forEach(log -> homeOf(log).ifPresent(bin -> put(log, bin)));
     logs.stream()
         .filter(log -> !places.containsKey(log))
-        .sorted(Comparator.comparing(log -> -weightOf(log)))
         .toList()
         .forEach(log -> put(log, Collections.min(bins.values(), LIGHTEST_FIRST)));
     while (true) {
@@ -150,23 +125,30 @@ final class Balance {
 
   private Optional<Move> bestMove(List<String> logs, UnaryOperator<Bin> takerFor) {
     return logs.stream()
-        .map(log -> new Move(log, weightOf(log), placeOf(log), takerFor.apply(placeOf(log))))
+        .map(log -> new Move(log, placeOf(log), takerFor.apply(placeOf(log))))
         .filter(Move::isWorthwhile)
-        .max(MOST_PRESSING_LAST);
+        .max(MOST_PRESSING_LAST.thenComparingLong(move -> -movesOf(move.log)));
+  }
+
+  /**
+   * A log that a late node has given away may be a heavy one, and should not be the one to return.
+   * So while any node has a limit, those that have moved least go first. 0.5.0 never sees a limit.
+   */
+  private long movesOf(String log) {
+    return hasLimits ? view.epochOf(log) : 0;
   }
 
   private void put(String log, Bin bin) {
     Bin old = places.put(log, bin);
     if (old != null) {
-      add(old, -1, -weightOf(log));
+      add(old, -1);
     }
-    add(bin, 1, weightOf(log));
+    add(bin, 1);
   }
 
-  private static void add(Bin bin, int logs, int weight) {
+  private static void add(Bin bin, int logs) {
     bin.own.logs += logs;
-    bin.own.weight += weight;
-    bin.machine.weight += weight;
+    bin.machine.logs += logs;
   }
 
   private Optional<Bin> homeOf(String log) {
@@ -175,9 +157,5 @@ final class Balance {
 
   private Bin placeOf(String log) {
     return requireNonNull(places.get(log));
-  }
-
-  private int weightOf(String log) {
-    return view.guidance().weightOf(log);
   }
 }

@@ -7,9 +7,6 @@ public interface Processors {
   /** The share in use from which they count as full. */
   double FULL = 0.95;
 
-  /** The share of them that was in use since the last call; 0 if that is unknown. */
-  double busy();
-
   /** Whether they have just had next to no idle time, so that any thread may have to wait. */
   boolean areFull();
 

@@ -29,7 +29,7 @@ final class StandbyLines {
   private final MachineRing ring;
   private final boolean zoned;
   private final Map<String, List<Member>> candidatesByMachine;
-  private final Map<String, Integer> machineLoads;
+  private final Map<String, Integer> machineLoads = new HashMap<>();
   private final Map<String, Integer> nodeLoads = new HashMap<>();
   private final Map<String, List<Member>> lines = new HashMap<>();
 
@@ -38,7 +38,6 @@ final class StandbyLines {
     this.ring = new MachineRing(view);
     this.zoned = ring.machines().stream().map(Machine::zone).distinct().count() > 1;
     this.candidatesByMachine = candidates.stream().collect(Collectors.groupingBy(Member::machine));
-    this.machineLoads = MachineHandicaps.byMachine(view);
   }
 
   /** For each log that has an owner, its standbys in the order in which they would take over. */
@@ -50,8 +49,8 @@ final class StandbyLines {
       Member owner = view.ownerOf(log);
       if (owner != null) {
         logsByMachine.computeIfAbsent(owner.machine(), unused -> new ArrayList<>()).add(log);
-        plan.machineLoads.merge(owner.machine(), view.guidance().weightOf(log), Integer::sum);
-        plan.nodeLoads.merge(owner.id(), view.guidance().weightOf(log), Integer::sum);
+        plan.machineLoads.merge(owner.machine(), 1, Integer::sum);
+        plan.nodeLoads.merge(owner.id(), 1, Integer::sum);
       }
     }
     logsByMachine.values().forEach(plan::lineUp);
@@ -136,7 +135,7 @@ final class StandbyLines {
   }
 
   private static boolean isUnready(Member node) {
-    return node.availability() == Availability.UNREADY;
+    return node.availability() == Availability.UNREADY || node.mostLogs() != null;
   }
 
   /**

@@ -41,6 +41,8 @@ final class Standby {
   final long epoch;
   // Its address may change.
   Member owner;
+  // False on a node that has been late, which is first in line only for want of others.
+  boolean mayFollow = true;
   private final long sinceMs;
   private int rank;
   private @Nullable DurableMark mark;
@@ -147,7 +149,8 @@ final class Standby {
   }
 
   private long patienceMs() {
-    return detector.patienceMs(owner, duties.nextWindowProgress() >= 1);
+    boolean ownerIsNew = loop.nowMs() - sinceMs < settings.timeoutMs();
+    return detector.patienceMs(owner, duties.nextWindowProgress() >= 1 && !ownerIsNew);
   }
 
   private State state() {
@@ -193,7 +196,7 @@ final class Standby {
    */
   private boolean follows() {
     double progress = duties.nextWindowProgress();
-    following = isFirst() && (following || progress < 0.5);
+    following = mayFollow && isFirst() && (following || progress < 0.5);
     return following && progress < 1;
   }
 }

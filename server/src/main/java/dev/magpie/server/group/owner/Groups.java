@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -80,6 +81,7 @@ public final class Groups {
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
   private volatile Consumer<Loop> hungThreadAction = hung -> {};
+  private volatile BiConsumer<Integer, Long> partAction = (group, window) -> {};
 
   /**
    * @param published gives the latest window that this node knows to have a result
@@ -244,6 +246,11 @@ public final class Groups {
     hungThreadAction = action;
   }
 
+  /** Names what to do, on any thread, when a group has been asked for its part of a window, and answers. */
+  public void onPart(BiConsumer<Integer, Long> action) {
+    partAction = action;
+  }
+
   /** Lends what the groups leave unused. Call it before the first one starts. */
   public void lendTo(Loans loans) {
     memory.watch(loans::setGroupBytes);
@@ -367,9 +374,13 @@ public final class Groups {
 
   /** Completes once the group has sealed the window. */
   public CompletableFuture<WindowPart> partOf(int group, long window) {
-    return window <= published.getAsLong()
-        ? CompletableFuture.failedFuture(Refusal.unavailable("window " + window + " is published"))
-        : ask(group, owner -> owner.partOf(window));
+    if (window <= published.getAsLong()) {
+      return CompletableFuture.failedFuture(Refusal.unavailable("window " + window + " is published"));
+    }
+    CompletableFuture<WindowPart> part = ask(group, owner -> owner.partOf(window));
+    // It fails if a standby has been quicker.
+    part.whenComplete((made, failure) -> partAction.accept(group, window));
+    return part;
   }
 
   /** Whether the group has yet to seal the window, but made durable progress within this time. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +191,17 @@ public final class Credits {
     if (!(Loop.cause(failure) instanceof Refusal refusal) || refusal.retryable()) {
       windows.noteRefused(claim, events < 0 ? 1 + claim.bytes() / BYTES_PER_EVENT : events);
     }
+  }
+
+  /** Gives this node only a part of each group's credit, since other nodes give some out too. */
+  public void divide(IntUnaryOperator sharesOfGroup) {
+    synchronized (this) {
+      for (GroupQueue queue : queues) {
+        queue.divideBy(sharesOfGroup.applyAsInt(queue.group));
+        serve(queue, null);
+      }
+    }
+    tellOutcomes();
   }
 
   /** How many requests wait for credit. */

@@ -67,6 +67,7 @@ final class GroupQueue implements GroupLoad {
   private final LongSupplier clockMs;
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger unanswered = new AtomicInteger();
+  private int shares = 1;
   private long limitBytes;
   private long limitCutMs = Long.MIN_VALUE;
   private long heldBytes;
@@ -245,12 +246,18 @@ final class GroupQueue implements GroupLoad {
    */
   void adjustLimit(Credit answered, boolean overloaded, long nowMs) {
     if (!overloaded && nowMs - answered.grantedMs <= SLOW_MS) {
-      limitBytes = Math.min(mostLimitBytes, limitBytes + answered.countedBytes);
+      limitBytes = Math.min(mostLimitBytes / shares, limitBytes + answered.countedBytes);
     } else if (answered.grantedMs > limitCutMs) {
       long usedBytes = Math.min(limitBytes, countedBytes);
-      limitBytes = Math.max(Math.min(LEAST_LIMIT_BYTES, mostLimitBytes), usedBytes / 2);
+      limitBytes = Math.max(Math.min(LEAST_LIMIT_BYTES, mostLimitBytes) / shares, usedBytes / 2);
       limitCutMs = nowMs;
     }
+  }
+
+  /** From now on this node has only one in so many parts of the group's credit. */
+  void divideBy(int newShares) {
+    limitBytes = Math.min(mostLimitBytes / newShares, limitBytes * shares / newShares);
+    shares = newShares;
   }
 
   List<Credit> allWaiting() {

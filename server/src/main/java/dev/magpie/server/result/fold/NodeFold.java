@@ -151,7 +151,7 @@ public final class NodeFold {
 
   /**
    * One errand for each owner. If they are too many, some owners also fetch from the others. The
-   * last to be such relays are nodes without a session, the root, and the slowest machines.
+   * last to be such relays are nodes without a session, the root, and nodes that take fewer logs.
    */
   static List<Errand> errandsFor(Collection<Integer> groups, ClusterView view) {
     List<Errand> errands = directErrands(groups, view);
@@ -164,7 +164,7 @@ public final class NodeFold {
             Errand::node,
             Comparator.comparing((Member node) -> !view.present().contains(node.id()))
                 .thenComparing(node -> node.equals(root))
-                .thenComparingInt(node -> view.guidance().handicapOf(node.id()))));
+                .thenComparing(node -> node.mostLogs() != null)));
     for (int position = FAN_IN; position < errands.size(); position++) {
       errands.get(position % FAN_IN).groups().addAll(errands.get(position).groups());
     }

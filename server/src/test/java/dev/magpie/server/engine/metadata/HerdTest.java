@@ -51,14 +51,14 @@ class HerdTest {
       try (ZooKeeper again = connect(rig)) {
         again.delete("/magpie/view/members/other-7", -1);
         again.setData(
-            "/magpie/view/members/other-8", Json.toBytes(other(8).with(Availability.LEAVING)), -1);
+            "/magpie/view/members/other-8", Json.toBytes(other(8).with(Availability.LEAVING, null)), -1);
       }
       await(
           "it has caught up",
           () ->
               !node.directory().view().members().containsKey("other-7")
                   && other(8)
-                      .with(Availability.LEAVING)
+                      .with(Availability.LEAVING, null)
                       .equals(node.directory().view().members().get("other-8")));
     }
   }

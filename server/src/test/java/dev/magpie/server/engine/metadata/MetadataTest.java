@@ -82,7 +82,7 @@ class MetadataTest {
     assertThat(second.firstWindow()).isEqualTo(TestNode.FIRST_WINDOW);
     assertThat(second.directory().view().present()).containsExactlyInAnyOrder("v0", "n");
 
-    Member leaving = node.config.member().with(Availability.LEAVING);
+    Member leaving = node.config.member().with(Availability.LEAVING, null);
     second.directory().announce(Availability.LEAVING).get();
     await("it leaves", () -> leaving.equals(first.directory().view().members().get("n")));
     second.close();

@@ -120,7 +120,7 @@ public final class StorageCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> announce(Availability availability) {
+    public CompletableFuture<Void> announce(Availability availability, @Nullable Integer mostLogs) {
       throw new UnsupportedOperationException();
     }
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.failover.placement;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -45,7 +45,7 @@ class PlacementTest {
   void aLeavingNodeGivesUpExactlyItsOwn() {
     join("a", "b", "c", "d", "e");
     settle();
-    members.computeIfPresent("a", (id, node) -> node.with(Availability.LEAVING));
+    members.computeIfPresent("a", (id, node) -> node.with(Availability.LEAVING, null));
 
     assertThat(settle()).isEqualTo(4);
     assertThat(loads()).doesNotContainKey("a");
@@ -98,20 +98,24 @@ class PlacementTest {
   }
 
   @Test
-  void hotLogsThatShareANodePartThoughNoSingleMoveWouldHelp() {
-    join("a", "b", "c");
-    for (int i = 0; i < LOGS.size(); i++) {
-      owners.put(LOGS.get(i), new Ownership(i < 2 ? "a" : i < 10 ? "b" : "c", 1));
-    }
-    guidance = guidance.withWeights(Map.of("log-0", 50, "log-1", 50));
+  void aNodeWithALimitGivesUpOnlyWhatIsBeyondItAndStandsByLast() {
+    join("a", "b", "c", "d", "e");
+    settle();
+    limit("a", 1);
 
-    assertThat(settle()).isLessThanOrEqualTo(5);
-    assertThat(ownerOf("log-0")).isNotEqualTo(ownerOf("log-1"));
-    assertThat(
-            LOGS.stream()
-                .collect(groupingBy(this::ownerOf, Collectors.summingInt(guidance::weightOf)))
-                .values())
-        .containsExactlyInAnyOrder(80, 80, 90);
+    assertThat(settle()).isEqualTo(3);
+    assertThat(loads()).isEqualTo(Map.of("a", 1L, "b", 4L, "c", 4L, "d", 4L, "e", 4L));
+    assertThat(LOGS.stream().flatMap(log -> placement().standbysOf(log).stream()))
+        .noneMatch(standby -> standby.id().equals("a"));
+  }
+
+  @Test
+  void limitsThatLeaveNoRoomAreExceededEvenly() {
+    join("a", "b", "c");
+    List.of("a", "b", "c").forEach(id -> limit(id, id.equals("a") ? 0 : 4));
+    settle();
+
+    assertThat(loads()).isEqualTo(Map.of("a", 3L, "b", 7L, "c", 7L));
   }
 
   @Test
@@ -156,10 +160,9 @@ class PlacementTest {
   void aBusyMachineWithSeveralNodesShedsLogsAsAWhole() {
     join("a1", "a2", "a3", "b", "c");
     settle();
-    MachineHandicaps handicaps = new MachineHandicaps();
-    Map<String, Double> busy = Map.of("a1", 0.9, "a2", 0.9, "a3", 0.9, "b", 0.3, "c", 0.3);
-    handicaps.judge(placement(), busy);
-    guidance = guidance.withHandicaps(handicaps.judge(placement(), busy));
+    limit("a1", 2);
+    limit("a2", 1);
+    limit("a3", 1);
     settle();
 
     assertThat(loadsOfMachines()).startsWith(4L).containsExactlyInAnyOrder(4L, 6L, 7L);
@@ -177,7 +180,7 @@ class PlacementTest {
 
   @Test
   @Tag("slow")
-  void movesThatAreMadeInAnyOrderComeToRestWithHotLogsApart() {
+  void movesThatAreMadeInAnyOrderComeToRestWithinTheLimits() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       members.clear();
@@ -186,24 +189,20 @@ class PlacementTest {
       List<String> ids = List.copyOf(members.keySet());
       for (String log : LOGS) {
         owners.put(log, new Ownership(ids.get(random.nextInt(1 + random.nextInt(ids.size()))), 1));
-        guidance =
-            guidance.withWeights(Map.of(log, 1 + random.nextInt(random.nextInt(5) == 0 ? 80 : 19)));
       }
+      ids.stream().skip(1).filter(id -> random.nextInt(3) == 0).forEach(id -> limit(id, random.nextInt(5)));
       int moves = 0;
       for (List<String> due = misplaced(); !due.isEmpty(); due = misplaced()) {
         String log = due.get(random.nextInt(due.size()));
         owners.put(log, new Ownership(placement().targetOf(log).orElseThrow().id(), 1));
         assertThat(++moves).as("moves with seed %d", seed).isLessThanOrEqualTo(2 * LOGS.size());
       }
-      List<String> hot = LOGS.stream().filter(log -> guidance.weightOf(log) >= 20).toList();
-      Map<Character, List<String>> nodes = ids.stream().collect(groupingBy(id -> id.charAt(0)));
-      Map<Character, List<String>> hotOwners =
-          hot.stream().map(this::ownerOf).collect(groupingBy(id -> id.charAt(0)));
-      assertThat(hotOwners).hasSize(Math.min(hot.size(), nodes.size()));
-      hotOwners.forEach(
-          (machine, there) ->
-              assertThat(there.stream().distinct())
-                  .hasSize(Math.min(there.size(), nodes.getOrDefault(machine, List.of()).size())));
+      loads()
+          .forEach(
+              (id, logs) -> {
+                Integer most = requireNonNull(members.get(id)).mostLogs();
+                assertThat(logs).isLessThanOrEqualTo(most == null ? LOGS.size() : most);
+              });
     }
   }
 
@@ -248,11 +247,15 @@ class PlacementTest {
     }
   }
 
+  private void limit(String id, int most) {
+    members.computeIfPresent(id, (same, node) -> node.with(node.availability(), most));
+  }
+
   private void joinSmall(String id) {
     String machine = id.substring(0, 1);
     Set<Role> roles = Set.of(Role.SHARD);
     members.put(
-        id, new Member(id, machine, null, roles, "", "", "", Availability.READY, true, null));
+        id, new Member(id, machine, null, roles, "", "", "", Availability.READY, true, null, null));
   }
 
   /** In the order of the machines' names. */

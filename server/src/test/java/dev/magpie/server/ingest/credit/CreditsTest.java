@@ -110,6 +110,24 @@ class CreditsTest {
   }
 
   @Test
+  void aNodeThatSharesAGroupsCreditHasThatPartOfBothItsLimitsUntilItOwnsTheGroup() {
+    credits.divide(group -> 16);
+    for (int limitKb : List.of(256, 128, 64, 32, 32)) {
+      assertThat(fill(0)).isEqualTo((long) limitKb * KB);
+      answerAllAfter(800);
+      pass(1);
+    }
+    fill(0);
+    Credit next = ask(newSource(0), BATCH);
+
+    credits.divide(group -> 1);
+
+    assertThat(next.granted()).isCompleted();
+    fill(0);
+    assertThat(credits.heldBytes()).isEqualTo(512 * KB);
+  }
+
+  @Test
   void aGroupThatIsSlowWithLittleIsCutAtOnce() {
     ask(newSource(0), BATCH);
     answerAllAfter(800);

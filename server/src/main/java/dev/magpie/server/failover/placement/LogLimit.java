@@ -1,0 +1,187 @@
+package dev.magpie.server.failover.placement;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.FailoverSettings;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.runtime.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How many logs this node takes. It works as TCP's window does. A node that is late gives half of
+ * its logs to their standbys at once, and again if that was not enough. After a pause, each window
+ * in which it has shown room earns it one more, until it has its share. A node that joins a running
+ * cluster begins at none and doubles them. Belongs to the controller's loop.
+ */
+public final class LogLimit {
+  private static final Logger LOG = LoggerFactory.getLogger(LogLimit.class);
+
+  /** Of the pause, with each relapse. A machine that stays slow is then tried five times an hour. */
+  private static final int MAX_DOUBLINGS = 6;
+
+  /** The time that standbys get to take the logs, before the node is judged again. */
+  private static final long HAND_OVER_MS = 3000;
+
+  private final Context context;
+  private final Loop loop;
+  private final Lateness lateness;
+  private final List<String> logs;
+  private final long firstPauseMs;
+  // The logs that it is giving away, and to whom.
+  private final Map<String, Member> surplus = new HashMap<>();
+  // Those that it took from late owners, until it has been well with them.
+  private final Set<String> inherited = new HashSet<>();
+  private Placement placement;
+  private List<String> owned = List.of();
+  private @Nullable Integer most;
+  private int doublings;
+  private boolean wasLate;
+  private boolean raisedSinceCut;
+  private long cutMs = Long.MIN_VALUE / 2;
+  private long troubledMs;
+  private long judgedMs;
+
+  public LogLimit(
+      Context context, Loop loop, FailoverSettings settings, Lateness lateness, Placement first) {
+    this.context = context;
+    this.loop = loop;
+    this.lateness = lateness;
+    this.logs = Context.logsOf(context.layout());
+    this.firstPauseMs = settings.memoryMs();
+    this.placement = first;
+    this.judgedMs = loop.nowMs();
+    follow(first);
+    // Not in a crowd, where a share is one log at most, and every node would hear of the limit.
+    if (owned.isEmpty() && placement.view().owners().size() == logs.size() && share() > 1) {
+      most = 0;
+    }
+  }
+
+  /** Absent if the node takes its share. */
+  public @Nullable Integer most() {
+    return most;
+  }
+
+  /** Whether it has been late since it last had its share. */
+  public boolean wasLate() {
+    return wasLate;
+  }
+
+  /** The logs to offer now, and to whom. */
+  public Map<String, Member> surplus() {
+    return surplus;
+  }
+
+  /** Whether it takes another log by the plan, when so many claims are under way. */
+  public boolean allows(int claims) {
+    return most == null || owned.size() + claims < most;
+  }
+
+  /** This node is about to take the log from a late owner. */
+  public void noteInherited(String log) {
+    inherited.add(log);
+    troubledMs = loop.nowMs();
+  }
+
+  /**
+   * @param ready whether nothing else speaks against more logs
+   * @param full whether its processors are
+   * @param resultIsNew true for a moment after each result, when logs move by the plan
+   */
+  public void tick(boolean ready, boolean full, boolean resultIsNew) {
+    lateness.tick(most != null, ready && !full && most == null);
+    if (!surplus.isEmpty()) {
+      surplus.keySet().removeIf(log -> !owned.contains(log) || loop.nowMs() - cutMs > HAND_OVER_MS);
+      lateness.forget();
+    } else if (lateness.isLate()) {
+      troubledMs = loop.nowMs();
+      cut();
+    } else if (loop.nowMs() - troubledMs > firstPauseMs) {
+      inherited.clear();
+    }
+    // Results that come in a burst show no room.
+    if (resultIsNew && loop.nowMs() - judgedMs >= context.layout().windowMs() / 2) {
+      judgedMs = loop.nowMs();
+      if (lateness.endTrial() && ready) {
+        raise();
+      }
+    }
+  }
+
+  public void follow(Placement now) {
+    placement = now;
+    owned = logs.stream().filter(log -> isSelf(now.view().ownerOf(log))).toList();
+    int groups = owned.size() - (owned.contains(Context.RESULTS_LOG) ? 1 : 0);
+    lateness.setPlace(now.partnersOf(context.self()), groups);
+  }
+
+  private boolean isSelf(@Nullable Member node) {
+    return node != null && node.id().equals(context.self());
+  }
+
+  /**
+   * The results go first, since every window waits for them. A log that has made another node late
+   * just before is too heavy for any, so it stays, and the others make way.
+   */
+  private void cut() {
+    List<String> inTurn = new ArrayList<>(owned);
+    inTurn.removeAll(inherited);
+    if (inTurn.remove(Context.RESULTS_LOG)) {
+      inTurn.add(0, Context.RESULTS_LOG);
+    }
+    for (String log : inTurn) {
+      if (2 * surplus.size() < owned.size()) {
+        placement.standbysOf(log).stream()
+            .filter(lateness::wouldTake)
+            .findFirst()
+            .ifPresent(taker -> surplus.put(log, taker));
+      }
+    }
+    if (surplus.isEmpty()) {
+      return;
+    }
+    if (raisedSinceCut) {
+      boolean relapse = loop.nowMs() - cutMs < 2 * pauseMs() + 8 * context.layout().windowMs();
+      doublings = relapse ? Math.min(doublings + 1, MAX_DOUBLINGS) : 0;
+    }
+    raisedSinceCut = false;
+    wasLate = true;
+    cutMs = loop.nowMs();
+    most = owned.size() - surplus.size();
+    LOG.warn(
+        "This node is much slower than others, and keeps {} of its {} logs. {}",
+        most,
+        owned.size(),
+        lateness.explain());
+  }
+
+  /** Only what it has carried shows room, so it first takes what the plan has for it. */
+  private void raise() {
+    boolean awaitsLogs =
+        allows(0)
+            && logs.stream()
+                .anyMatch(log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
+    if (most != null && !awaitsLogs && loop.nowMs() - cutMs >= pauseMs()) {
+      int more = wasLate || most == 0 ? most + 1 : 2 * most;
+      most = most < share() ? Math.min(share(), more) : null;
+      wasLate &= most != null;
+      raisedSinceCut = true;
+      LOG.info("This node has room, and takes {} of the logs", most == null ? "its share" : most);
+    }
+  }
+
+  private long pauseMs() {
+    return firstPauseMs << doublings;
+  }
+
+  private int share() {
+    return 1 + (logs.size() - 1) / Math.max(1, placement.candidates().size());
+  }
+}

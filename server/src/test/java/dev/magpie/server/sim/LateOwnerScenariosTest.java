@@ -1,0 +1,382 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static dev.magpie.server.sim.Scenario.PROMPT_MS;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.resultsWithin;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.failover.placement.Placement;
+import dev.magpie.server.failover.takeover.FailoverController;
+import dev.magpie.server.failover.takeover.FailoverController.Cause;
+import dev.magpie.server.ingest.credit.Claim;
+import dev.magpie.server.ingest.credit.Credits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Machines that answer every heartbeat, but cannot keep up. Each is about two fifths full when it
+ * is well. {@link FailoverRulesTest} shows that these fail without the rules that they are about.
+ */
+@Tag("slow")
+class LateOwnerScenariosTest {
+  private static final long WINDOW_MS = 10_000;
+  private static final long BYTES_PER_MS = 25;
+  private static final long FIRST_MS = 1500;
+  private static final long LATER_MS = 1000;
+  private static final long FOR_GOOD_MS = 1_000_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 35, 50, 70})
+  void aQuotaDelaysNoResult(int percent) {
+    Simulation world = loaded(percent, 5, 16);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    slow.groupBytesPerMs = BYTES_PER_MS * percent / 100;
+    slow.throttle(percent, FOR_GOOD_MS);
+    assertOnTime(world, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 35})
+  void aHogDelaysNoResultAndTheLogsReturnWhenItHasGone(int percent) {
+    Simulation world = loaded(percent, 5, 16);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    slow.groupBytesPerMs = BYTES_PER_MS * percent / 100;
+    assertOnTime(world, 6);
+    slow.groupBytesPerMs = BYTES_PER_MS;
+    world.await("it has its share again", 150_000, world::isBalanced);
+  }
+
+  @RepeatedTest(1)
+  void aLatePublisherGivesUpTheResultsFirstAndStandsByForNothing() {
+    Simulation world = loaded(1, 5, 16);
+    Host slow = world.ownerOf(Context.RESULTS_LOG);
+    int before = world.logsServedBy(slow);
+    slow.groupBytesPerMs = BYTES_PER_MS / 5;
+    world.await("it gives logs away", 3000, () -> world.logsServedBy(slow) < before);
+    world.scheduler.runFor(300);
+    assertThat(world.ownerOf(Context.RESULTS_LOG)).isNotEqualTo(slow);
+    assertStandsByForNothing(world, slow);
+  }
+
+  @RepeatedTest(1)
+  void ofThreeNodesALateOneFollowsNoLog() {
+    Simulation world = loaded(12, 3, 16);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    slow.groupBytesPerMs /= 4;
+    assertOnTime(world, 1);
+    int read = slow.entriesRead.size();
+    world.scheduler.runFor(WINDOW_MS / 4);
+    assertThat(slow.entriesRead.size()).isEqualTo(read);
+  }
+
+  @RepeatedTest(1)
+  void aMachineThatStaysSlowIsTriedEverMoreSeldom() {
+    Simulation world = loaded(2, 5, 16);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    slow.groupBytesPerMs = BYTES_PER_MS / 5;
+    assertOnTime(world, 1);
+    slow.groupBytesPerMs = BYTES_PER_MS / 10;
+    FailoverController failover = requireNonNull(requireNonNull(slow.core()).failover());
+    long offers = failover.takeovers(Cause.OFFER);
+    assertOnTime(world, 25);
+    assertThat(failover.takeovers(Cause.OFFER) - offers).isBetween(1L, 5L);
+  }
+
+  /** As when its host is short of processors whenever all its guests want them. */
+  @RepeatedTest(1)
+  void aMachineThatIsSlowOnlyAtTheCloseGivesLogsUpAfterOneLateResult() {
+    Simulation world = loaded(8, 5, 16);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    int before = world.logsServedBy(slow);
+    world.hosts.forEach(host -> host.groupBytesPerMs = 0);
+    world.scheduler.runFor(WINDOW_MS / 2);
+    slow.logDelayMs = 600;
+    slow.slowLogs.lastFor(1000);
+    for (int turn = 0; turn < 10; turn++) {
+      slow.groupsHang.lastFor(110);
+      world.scheduler.runFor(111);
+    }
+    world.scheduler.runFor(WINDOW_MS / 4);
+    assertThat(world.logsServedBy(slow)).isBetween(1, before / 2);
+  }
+
+  /** Any owner would wait for them. */
+  @RepeatedTest(1)
+  void partsThatAreLateForTheirSendersMoveNothing() {
+    Simulation world = loaded(9, 5, 16);
+    Host owner = world.ownerOf(Context.groupLog(0));
+    Fleet fleet = new Fleet(world);
+    IntStream.range(0, 16)
+        .filter(group -> world.ownerOf(Context.groupLog(group)).equals(owner))
+        .forEach(group -> fleet.addTo(group, 100).source.sendWatermarks(3000));
+    world.hosts.forEach(host -> host.groupBytesPerMs = 0);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 4 * WINDOW_MS, 4000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(1)
+  void aBriefSurgeOfOneGroupMovesNothing() {
+    Simulation world = loaded(13, 5, 16);
+    long claims = world.metadata.claims();
+    Fleet fleet = new Fleet(world);
+    for (int i = 0; i < 32; i++) {
+      fleet.addTo(0, 8);
+    }
+    world.scheduler.runFor(4000);
+    fleet.senders.forEach(sender -> sender.dead = true);
+    assertCompleteFor(world, 2 * WINDOW_MS, 4000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(1)
+  void aGroupThatIsTooHeavyForAnyMachineDoesNotGoRound() {
+    Simulation world = loaded(10, 5, 16);
+    long epoch = world.metadata.truth().epochOf(Context.groupLog(0));
+    Fleet fleet = new Fleet(world);
+    for (int i = 0; i < 24; i++) {
+      fleet.addTo(0, 8);
+    }
+    assertCompleteFor(world, 6 * WINDOW_MS, 4000);
+    assertThat(world.metadata.truth().epochOf(Context.groupLog(0))).isLessThanOrEqualTo(epoch + 1);
+  }
+
+  /** Its heartbeats are well within what its standbys bear. */
+  @RepeatedTest(1)
+  void aSlowLinkCostsANodeItsLogsUntilItIsQuickAgain() {
+    Simulation world = loaded(3, 5, 16);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    for (Host other : world.hosts) {
+      for (var link : List.of(world.network.link(slow, other), world.network.link(other, slow))) {
+        link.delayMs = 200;
+        link.poor.lastFor(40_000);
+      }
+    }
+    assertOnTime(world, 4);
+    assertThat(world.logsServedBy(slow)).isZero();
+    world.await("it has its share again", 60_000, world::isBalanced);
+  }
+
+  /** The other copies make a quorum, and another owner would write to the same disk. */
+  @Test
+  void aSlowDiskDelaysNoResultAndMovesNothing() {
+    Simulation world = loaded(4, planOf(5, 16), StoragePlan.ON_EVERY_NODE);
+    long claims = world.metadata.claims();
+    SimulatedDisk disk = world.logs.machines.get(world.ownerOf(Context.groupLog(0)).index).disk;
+    disk.syncMs = 400;
+    disk.slow.lastFor(FOR_GOOD_MS);
+    assertOnTime(world, 4);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(3)
+  void aHealthyClusterMovesNothing(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    Simulation world = loaded(seed, 2 + seed, 16);
+    long claims = world.metadata.claims();
+    assertOnTime(world, 10);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(3)
+  void machinesThatAreAllOverloadedMoveNothing(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    Simulation world = loaded(seed, 2 + seed, 4 * (2 + seed));
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.groupBytesPerMs = BYTES_PER_MS * 2 / 5);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    world.hosts.forEach(host -> host.groupBytesPerMs = BYTES_PER_MS);
+    world.scheduler.runFor(20_000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @Test
+  void machinesThatDifferThreefoldAreBalancedSoonAndThenNeverLate() {
+    Simulation world = loaded(2, 8, 47);
+    List<Host> slow = world.hosts.subList(0, 2);
+    // A log takes 21% of a slow machine.
+    world.hosts.forEach(host -> host.groupBytesPerMs = slow.contains(host) ? 13 : 39);
+    assertCompleteFor(world, 26_000, FRESH_MS);
+    assertThat(slow).allMatch(host -> world.logsServedBy(host) <= 4);
+    assertThatNoOwnerIsLateFor(world, 40_000, PROMPT_MS);
+  }
+
+  /** A log takes a fifth of each machine, and then 30% of a slow one and 10% of a fast one. */
+  @Test
+  void equallyFullMachinesKeepTheirLogsUntilTwoOfThemSlowDown() {
+    Simulation world = loaded(3, 6, 23);
+    world.hosts.forEach(host -> host.groupBytesPerMs = 14);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 60_000, PROMPT_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+
+    world.hosts.forEach(host -> host.groupBytesPerMs = host.index < 2 ? 9 : 28);
+    assertCompleteFor(world, 100_000, FRESH_MS);
+    assertThat(world.hosts.subList(0, 2)).allMatch(host -> world.logsServedBy(host) <= 2);
+    assertThatNoOwnerIsLateFor(world, 60_000, PROMPT_MS);
+  }
+
+  @RepeatedTest(2)
+  void hotGroupsThatShareANodePartAndThenStay(RepetitionInfo repetition) {
+    Simulation world = loaded(repetition.getCurrentRepetition(), 4, 12);
+    Host crowded = world.ownerOf(Context.groupLog(0));
+    List<Integer> hot =
+        IntStream.range(0, 12)
+            .filter(group -> world.ownerOf(Context.groupLog(group)).equals(crowded))
+            .limit(2)
+            .boxed()
+            .toList();
+    Fleet fleet = new Fleet(world);
+    for (int sender = 0; sender < 24; sender++) {
+      fleet.addTo(hot.get(sender % 2), 8);
+    }
+    assertCompleteFor(world, 60_000, FRESH_MS);
+    assertThat(hot.stream().map(group -> world.ownerOf(Context.groupLog(group))).distinct())
+        .hasSize(2);
+
+    List<Host> owners = hot.stream().map(group -> world.ownerOf(Context.groupLog(group))).toList();
+    assertThatNoOwnerIsLateFor(world, 60_000, FRESH_MS);
+    assertThat(hot).map(group -> world.ownerOf(Context.groupLog(group))).isEqualTo(owners);
+  }
+
+  /** They are neighbours, so each has the other two for partners. */
+  @Test
+  void threeSlowMachinesOfTwentyDelayNoResult() {
+    Simulation world = loaded(5, 20, 64);
+    Placement plan = Placement.of(requireNonNull(world.hosts.get(0).core()).context());
+    Host first = world.ownerOf(Context.groupLog(0));
+    List<String> next = plan.standbysOf(Context.groupLog(0)).stream().map(Member::id).toList();
+    world.hosts.stream()
+        .filter(host -> host.equals(first) || next.subList(0, 2).contains(host.id))
+        .forEach(host -> host.groupBytesPerMs = BYTES_PER_MS / 4);
+    assertOnTime(world, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Version.PREVIOUS_FORMAT, Version.FORMAT})
+  void aRestartedNodeGetsItsLogsBackGraduallyAndStandsByLastMeanwhile(int format) {
+    Simulation world = new Simulation(new Scheduler(6, line -> {}), planOf(4, 16));
+    world.hosts.forEach(host -> host.format = format);
+    load(world);
+    Host host = world.ownerOf(Context.groupLog(0));
+    host.crash();
+    world.scheduler.runFor(WINDOW_MS);
+    world.start(host);
+    List<Integer> logs = new ArrayList<>();
+    for (int window = 0; window < 5; window++) {
+      assertCompleteFor(world, WINDOW_MS, LATER_MS);
+      logs.add(world.logsServedBy(host));
+      if (window == 0) {
+        assertStandsByForNothing(world, host);
+      }
+    }
+    assertThat(logs).containsExactly(1, 2, 4, 4, 4);
+    assertThat(memberOf(world, host).availability()).isEqualTo(Availability.READY);
+  }
+
+  @Test
+  void beforeAnUpgradeIsFinalizedALateNodeShedsLogsButAnnouncesNoLimit() {
+    Simulation world = new Simulation(new Scheduler(7, line -> {}), planOf(5, 16));
+    world.hosts.forEach(host -> host.format = Version.PREVIOUS_FORMAT);
+    load(world);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    slow.groupBytesPerMs = BYTES_PER_MS / 5;
+    assertOnTime(world, 2);
+    assertThat(memberOf(world, slow)).isEqualTo(slow.member.with(Availability.UNREADY, null));
+  }
+
+  /** Each has a backlog for the group, as after the clients have left its owner. */
+  @Test
+  void fortyNodesTogetherGiveOutTwiceTheOwnersCreditAtMost() {
+    Simulation world = new Simulation(new Scheduler(11, line -> {}), planOf(40, 4));
+    Seeds.silenceNodes();
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    Layout layout = world.plan.layout();
+    List<Long> held = new ArrayList<>();
+    for (Host host : world.hosts) {
+      Credits credits = requireNonNull(host.core()).credits();
+      for (int i = 0; i < 4000; i++) {
+        if (layout.groupOf(layout.rowStartOf("api-" + i)) == 0) {
+          credits.ask(new Claim("", "api-" + i, null, 16 << 10, Claim.UNKNOWN_TIME), 0, 1000);
+        }
+      }
+      held.add(credits.heldBytes());
+    }
+    long owners = held.remove(world.ownerOf(Context.groupLog(0)).index);
+    assertThat(held.stream().mapToLong(bytes -> bytes).sum()).isBetween(owners, 2 * owners + (40 << 14));
+  }
+
+  private static void assertThatNoOwnerIsLateFor(Simulation world, long ms, long resultsMs) {
+    long offers = world.scheduler.reached().getOrDefault(Rare.LATE_OWNER, 0L);
+    assertCompleteFor(world, ms, resultsMs);
+    assertThat(world.scheduler.reached().getOrDefault(Rare.LATE_OWNER, 0L)).isEqualTo(offers);
+  }
+
+  private static void assertStandsByForNothing(Simulation world, Host host) {
+    Placement plan = new Placement(world.metadata.truth(), Context.logsOf(world.plan.layout()));
+    assertThat(Context.logsOf(world.plan.layout()))
+        .noneMatch(log -> plan.nextOwnerOf(log).orElseThrow().id().equals(host.id));
+  }
+
+  /** The judge of lateness: so many windows are complete and on time, and keep their events. */
+  private static void assertOnTime(Simulation world, int windows) {
+    List<Model.Published> results = resultsWithin(world, windows * WINDOW_MS);
+    assertThat(results).hasSize(windows).allMatch(one -> one.result().complete());
+    assertThat(results.get(0).lateMs()).as("the first").isLessThanOrEqualTo(FIRST_MS);
+    assertThat(results.subList(1, windows)).map(Model.Published::lateMs).allMatch(ms -> ms <= LATER_MS);
+    assertThat(results).allMatch(one -> 1000 * one.result().redatedEvents() < one.result().events());
+  }
+
+  private static Member memberOf(Simulation world, Host host) {
+    return requireNonNull(world.metadata.truth().members().get(host.id));
+  }
+
+  private static Plan planOf(int nodes, int groups) {
+    Layout layout = new Layout(WINDOW_MS, groups, groups, groups);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 20_000);
+    return new Plan(nodes, nodes, settings, 600_000).withAMachineEach();
+  }
+
+  private static Simulation loaded(long seed, int nodes, int groups) {
+    return loaded(seed, planOf(nodes, groups), StoragePlan.DEDICATED);
+  }
+
+  private static Simulation loaded(long seed, Plan plan, StoragePlan storage) {
+    Simulation world = new Simulation(new Scheduler(seed, line -> {}), plan, storage);
+    load(world);
+    return world;
+  }
+
+  /** Gives each group as much as the next, and returns in the middle of a window. */
+  private static void load(Simulation world) {
+    Seeds.silenceNodes();
+    world.readers.asksForReplays = false;
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    int groups = world.plan.layout().groups();
+    Fleet fleet = new Fleet(world);
+    for (int sender = 0; sender < 4 * groups; sender++) {
+      fleet.addTo(sender % groups, 8);
+    }
+    long bytesPerMs = BYTES_PER_MS * 5 * groups / 16 / world.hosts.size();
+    world.hosts.forEach(host -> host.groupBytesPerMs = bytesPerMs);
+    long intoWindowMs = world.scheduler.timeOfDayMs() % WINDOW_MS;
+    world.scheduler.runFor(2 * WINDOW_MS - intoWindowMs + WINDOW_MS / 2);
+  }
+}
