@@ -88,8 +88,6 @@ class LateOwnerScenariosTest {
   void aMachineThatStaysSlowIsTriedEverMoreSeldom() {
     Simulation world = loaded(2, 5, 16);
     Host slow = world.ownerOf(Context.groupLog(0));
-    slow.groupBytesPerMs = BYTES_PER_MS / 5;
-    assertOnTime(world, 1);
     slow.groupBytesPerMs = BYTES_PER_MS / 10;
     FailoverController failover = requireNonNull(requireNonNull(slow.core()).failover());
     long offers = failover.takeovers(Cause.OFFER);

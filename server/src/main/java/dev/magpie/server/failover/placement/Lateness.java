@@ -35,7 +35,7 @@ public final class Lateness {
    * @param last its probes between the last two results
    * @param partsMs how long after the end of {@code window} half of its parts were ready; 0 if it
    *     has no groups
-   * @param events that have come to it in a second, lately
+   * @param events that it has logged in a second, lately
    * @param takes whether it would take a late owner's log
    */
   record Report(long waitMs, Trial last, long window, long partsMs, long events, boolean takes) {}
@@ -98,7 +98,6 @@ public final class Lateness {
   private long probeCount;
   private long probedMs;
   private boolean probing;
-  private long seenEvents;
   private long tickedMs;
   // Events a second.
   private double recentRate;
@@ -122,7 +121,7 @@ public final class Lateness {
 
   /**
    * @param threadsTurn completes when each thread that a batch passes has come round
-   * @param events counts those that have come to this node's groups
+   * @param events counts those that this node's groups have logged since the last call
    */
   public Lateness(
       Context context, Loop loop, Supplier<CompletableFuture<?>> threadsTurn, LongSupplier events) {
@@ -157,10 +156,9 @@ public final class Lateness {
     followWindow();
     heard.values().removeIf(one -> nowMs - one.askedMs - one.tripMs > FRESH_MS);
     long count = events.getAsLong();
-    busyMs = onTrial || count != seenEvents ? nowMs : busyMs;
-    recentRate = faded(recentRate, count - seenEvents, RECENT_MS);
-    usualRate = faded(usualRate, count - seenEvents, USUAL_MS);
-    seenEvents = count;
+    busyMs = onTrial || count > 0 ? nowMs : busyMs;
+    recentRate = faded(recentRate, count, RECENT_MS);
+    usualRate = faded(usualRate, count, USUAL_MS);
     tickedMs = nowMs;
     // A node that is full too has its good moments.
     long usualMs = Math.max(last.meanMs, (long) sinceResult.getAverage());
@@ -246,6 +244,12 @@ public final class Lateness {
 
   private long waitMs() {
     return LongStream.of(probes).sum() / PROBES;
+  }
+
+  /** Whether more than one stall has held its probes up lately, counting one that goes on. */
+  boolean struggles() {
+    long underWayMs = probing ? Math.min(MOST_MS, loop.nowMs() - probedMs) : 0;
+    return LongStream.of(probes).sum() + underWayMs >= 2 * MOST_MS;
   }
 
   /** Begins afresh, as when what was measured was the work of other logs. */

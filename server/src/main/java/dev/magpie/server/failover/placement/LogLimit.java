@@ -144,9 +144,24 @@ public final class LogLimit {
             .ifPresent(taker -> surplus.put(log, taker));
       }
     }
-    if (surplus.isEmpty()) {
-      return;
+    if (!surplus.isEmpty()) {
+      lowerTo(owned.size() - surplus.size());
+      LOG.warn(
+          "This node is much slower than others, and keeps {} of its {} logs. {}",
+          most,
+          owned.size(),
+          lateness.explain());
     }
+  }
+
+  /** A node that is very slow loses a log to its standby before it has seen that it is late. */
+  public void noteLoss() {
+    if (lateness.struggles()) {
+      lowerTo(0);
+    }
+  }
+
+  private void lowerTo(int kept) {
     if (raisedSinceCut) {
       boolean relapse = loop.nowMs() - cutMs < 2 * pauseMs() + 8 * context.layout().windowMs();
       doublings = relapse ? Math.min(doublings + 1, MAX_DOUBLINGS) : 0;
@@ -154,12 +169,7 @@ public final class LogLimit {
     raisedSinceCut = false;
     wasLate = true;
     cutMs = loop.nowMs();
-    most = owned.size() - surplus.size();
-    LOG.warn(
-        "This node is much slower than others, and keeps {} of its {} logs. {}",
-        most,
-        owned.size(),
-        lateness.explain());
+    most = kept;
   }
 
   /** Only what it has carried shows room, so it first takes what the plan has for it. */

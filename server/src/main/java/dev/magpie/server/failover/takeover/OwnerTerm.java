@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class OwnerTerm {
   private final long beganMs;
   private final Deque<Append> appends = new ArrayDeque<>();
   private final List<Runnable> endActions = new ArrayList<>();
+  private final AtomicLong events = new AtomicLong();
   private volatile @Nullable LogWriter writer;
   private long nextIndex;
   private long fencingMs;
@@ -340,6 +342,15 @@ public final class OwnerTerm {
   }
 
   // All that follows is thread-safe.
+
+  public void noteEvents(long logged) {
+    events.addAndGet(logged);
+  }
+
+  /** How many it has logged since the last call. Retries do not count, as they come with delay. */
+  public long takeEvents() {
+    return events.getAndSet(0);
+  }
 
   public String log() {
     return log;

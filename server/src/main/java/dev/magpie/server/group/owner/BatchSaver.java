@@ -362,6 +362,7 @@ final class BatchSaver {
   private void append(List<Batch> batches, OpenWindows open) {
     checkState(open.oldest() >= state.oldestOpen(), "events were dated into a sealed window");
     lastEventsMs = loop.nowMs();
+    term.noteEvents(batches.stream().mapToLong(Batch::size).sum());
     // A lone sender, a closing window and a backlog would all feel the wait.
     boolean calm = batches.size() > 1 && state.oldestOpen() >= context.currentWindow();
     state.append(batches, open, slowLimits.get(), entry -> send(entry.toBytes(), calm));
