@@ -230,7 +230,9 @@ final class Rig implements AutoCloseable {
     for (ClusterStatus.Node node : status.nodes()) {
       if (owners.contains(node.id())) {
         loads.put(
-            node.id(), node.handicap() + ClusterStatus.Node.ONE_LOG * Collections.frequency(holders, node.id()));
+            node.id(),
+            node.handicap()
+                + ClusterStatus.Node.ONE_LOG * Collections.frequency(holders, node.id()));
       }
     }
     if (owners.size() >= 5) {

@@ -46,7 +46,8 @@ public record IngestNodes(ClusterView view, List<Member> nodes) {
   public int sharesOf(int group, Layout layout, String self) {
     Member owner = view.ownerOf(Context.groupLog(group));
     boolean wholeRows = layout.spread() % layout.groups() == 0;
-    boolean leadsAway = wholeRows && owner != null && owner.has(Role.INGEST) && !owner.id().equals(self);
+    boolean leadsAway =
+        wholeRows && owner != null && owner.has(Role.INGEST) && !owner.id().equals(self);
     return leadsAway ? Math.max(1, nodes.size() / 2) : 1;
   }
 

@@ -159,7 +159,7 @@ final class Host {
             Availability.READY,
             false,
             shared,
- null);
+            null);
   }
 
   long wallMs() {

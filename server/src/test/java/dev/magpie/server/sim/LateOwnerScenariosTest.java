@@ -317,7 +317,8 @@ class LateOwnerScenariosTest {
       held.add(credits.heldBytes());
     }
     long owners = held.remove(world.ownerOf(Context.groupLog(0)).index);
-    assertThat(held.stream().mapToLong(bytes -> bytes).sum()).isBetween(owners, 2 * owners + (40 << 14));
+    assertThat(held.stream().mapToLong(bytes -> bytes).sum())
+        .isBetween(owners, 2 * owners + (40 << 14));
   }
 
   private static void assertThatNoOwnerIsLateFor(Simulation world, long ms, long resultsMs) {
@@ -337,8 +338,11 @@ class LateOwnerScenariosTest {
     List<Model.Published> results = resultsWithin(world, windows * WINDOW_MS);
     assertThat(results).hasSize(windows).allMatch(one -> one.result().complete());
     assertThat(results.get(0).lateMs()).as("the first").isLessThanOrEqualTo(FIRST_MS);
-    assertThat(results.subList(1, windows)).map(Model.Published::lateMs).allMatch(ms -> ms <= LATER_MS);
-    assertThat(results).allMatch(one -> 1000 * one.result().redatedEvents() < one.result().events());
+    assertThat(results.subList(1, windows))
+        .map(Model.Published::lateMs)
+        .allMatch(ms -> ms <= LATER_MS);
+    assertThat(results)
+        .allMatch(one -> 1000 * one.result().redatedEvents() < one.result().events());
   }
 
   private static Member memberOf(Simulation world, Host host) {

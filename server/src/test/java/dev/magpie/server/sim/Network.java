@@ -83,7 +83,8 @@ final class Network {
   private void judgeLateness(Host owner) {
     scheduler.reach(Rare.LATE_OWNER);
     Stream<Spell> ownLinks =
-        hosts.stream().flatMap(other -> Stream.of(link(owner, other).poor, link(other, owner).poor));
+        hosts.stream()
+            .flatMap(other -> Stream.of(link(owner, other).poor, link(other, owner).poor));
     scheduler.check(
         Stream.concat(Stream.of(owner.paused, owner.slowCpu, owner.groupsHang), ownLinks)
             .anyMatch(fault -> fault.wasOnWithin(LATE_OFFER_MS)),

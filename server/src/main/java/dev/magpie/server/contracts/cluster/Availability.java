@@ -3,7 +3,10 @@ package dev.magpie.server.contracts.cluster;
 /** Whether a node wants logs. It announces this itself, and all nodes plan by it. */
 public enum Availability {
   READY,
-  /** Its code is still cold, it is on probation, or it takes fewer logs than others. It keeps its logs, but stands by last. */
+  /**
+   * Its code is still cold, it is on probation, or it takes fewer logs than others. It keeps its
+   * logs, but stands by last.
+   */
   UNREADY,
   /** It leads the voters, so its failure would hold up the takeover of its own logs. */
   LEADING,

@@ -42,7 +42,18 @@ public record Member(
       String peerAddress,
       String storageAddress,
       Availability availability) {
-    this(id, machine, zone, roles, url, peerAddress, storageAddress, availability, false, null, null);
+    this(
+        id,
+        machine,
+        zone,
+        roles,
+        url,
+        peerAddress,
+        storageAddress,
+        availability,
+        false,
+        null,
+        null);
   }
 
   public boolean has(Role role) {
@@ -57,7 +68,17 @@ public record Member(
     Set<Role> fewer = new HashSet<>(roles);
     fewer.remove(role);
     return new Member(
-        id, machine, zone, fewer, url, peerAddress, storageAddress, availability, small, settings, mostLogs);
+        id,
+        machine,
+        zone,
+        fewer,
+        url,
+        peerAddress,
+        storageAddress,
+        availability,
+        small,
+        settings,
+        mostLogs);
   }
 
   public Member with(Availability news, @Nullable Integer most) {

@@ -122,7 +122,9 @@ final class StoredDirectory implements Directory {
         .thenCompose(
             stored -> {
               Member self = stored.exists() ? Json.read(stored.bytes(), Member.class) : null;
-              if (self == null || self.leaving() || self.with(availability, mostLogs).equals(self)) {
+              if (self == null
+                  || self.leaving()
+                  || self.with(availability, mostLogs).equals(self)) {
                 return completedFuture(true);
               }
               byte[] entry = Json.toBytes(self.with(availability, mostLogs));

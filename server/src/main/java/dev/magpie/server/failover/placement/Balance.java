@@ -42,7 +42,8 @@ final class Balance {
     /** By how many logs it would be beyond its limit, if it had so many more. */
     int excessWith(int more) {
       int most = node.small() ? SMALL_NODE_LOGS : Integer.MAX_VALUE;
-      return Math.max(0, own.logs + more - Math.min(most, requireNonNullElse(node.mostLogs(), most)));
+      return Math.max(
+          0, own.logs + more - Math.min(most, requireNonNullElse(node.mostLogs(), most)));
     }
   }
 
@@ -102,8 +103,8 @@ final class Balance {
   }
 
   /**
-   * Ends, since each move lowers a sum of squares and raises none before it: that of the
-   * nodes' excesses, of the machines' loads, or of the nodes' loads.
+   * Ends, since each move lowers a sum of squares and raises none before it: that of the nodes'
+   * excesses, of the machines' loads, or of the nodes' loads.
    */
   private void spread(List<String> logs) {
     logs.forEach(log -> homeOf(log).ifPresent(bin -> put(log, bin)));

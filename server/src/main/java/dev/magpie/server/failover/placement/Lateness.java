@@ -49,7 +49,9 @@ public final class Lateness {
     }
   }
 
-  /** {@code linkMs} is the shorter of the last two round trips, since the partner may have paused. */
+  /**
+   * {@code linkMs} is the shorter of the last two round trips, since the partner may have paused.
+   */
   private record Heard(Report report, long askedMs, long tripMs, long linkMs) {}
 
   /** The wait is the mean of so many probes. One begins at each tick, unless the last goes on. */
@@ -169,7 +171,7 @@ public final class Lateness {
             last,
             closing,
             groups == 0 ? 0 : partsMs,
- (long) recentRate,
+            (long) recentRate,
             willing && waitMs < SHORT_MS);
     if (nowMs - Math.max(busyMs, askedMs) > FRESH_MS) {
       forget();
@@ -266,7 +268,10 @@ public final class Lateness {
    */
   boolean isLate() {
     long prompt = partners.stream().filter(this::isPrompt).count();
-    return prompt > 0 && prompt >= Math.min(2, partners.size()) && 2 * prompt >= partners.size() && !hasOwnSurge();
+    return prompt > 0
+        && prompt >= Math.min(2, partners.size())
+        && 2 * prompt >= partners.size()
+        && !hasOwnSurge();
   }
 
   /** Another machine would do no better with it, and it may pass. */
@@ -308,7 +313,8 @@ public final class Lateness {
   boolean endTrial() {
     last = new Trial((long) sinceResult.getAverage(), Math.max(0, sinceResult.getMax()));
     sinceResult = new LongSummaryStatistics();
-    long alike = heard.values().stream().filter(one -> last.isHardlyWorseThan(one.report.last)).count();
+    long alike =
+        heard.values().stream().filter(one -> last.isHardlyWorseThan(one.report.last)).count();
     return 2 * alike >= heard.size();
   }
 }

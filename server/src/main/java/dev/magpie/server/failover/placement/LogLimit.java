@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class LogLimit {
   private static final Logger LOG = LoggerFactory.getLogger(LogLimit.class);
 
-  /** Of the pause, with each relapse. A machine that stays slow is then tried five times an hour. */
+  /**
+   * Of the pause, with each relapse. A machine that stays slow is then tried five times an hour.
+   */
   private static final int MAX_DOUBLINGS = 6;
 
   /** The time that standbys get to take the logs, before the node is judged again. */
@@ -177,7 +179,8 @@ public final class LogLimit {
     boolean awaitsLogs =
         allows(0)
             && logs.stream()
-                .anyMatch(log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
+                .anyMatch(
+                    log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
     if (most != null && !awaitsLogs && loop.nowMs() - cutMs >= pauseMs()) {
       int more = wasLate || most == 0 ? most + 1 : 2 * most;
       most = most < share() ? Math.min(share(), more) : null;

@@ -246,7 +246,10 @@ public final class Groups {
     hungThreadAction = action;
   }
 
-  /** Names what to do, on any thread, when a group has been asked for its part of a window, and answers. */
+  /**
+   * Names what to do, on any thread, when a group has been asked for its part of a window, and
+   * answers.
+   */
   public void onPart(BiConsumer<Integer, Long> action) {
     partAction = action;
   }
@@ -375,7 +378,8 @@ public final class Groups {
   /** Completes once the group has sealed the window. */
   public CompletableFuture<WindowPart> partOf(int group, long window) {
     if (window <= published.getAsLong()) {
-      return CompletableFuture.failedFuture(Refusal.unavailable("window " + window + " is published"));
+      return CompletableFuture.failedFuture(
+          Refusal.unavailable("window " + window + " is published"));
     }
     CompletableFuture<WindowPart> part = ask(group, owner -> owner.partOf(window));
     // It fails if a standby has been quicker.

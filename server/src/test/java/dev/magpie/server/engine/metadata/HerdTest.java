@@ -51,7 +51,9 @@ class HerdTest {
       try (ZooKeeper again = connect(rig)) {
         again.delete("/magpie/view/members/other-7", -1);
         again.setData(
-            "/magpie/view/members/other-8", Json.toBytes(other(8).with(Availability.LEAVING, null)), -1);
+            "/magpie/view/members/other-8",
+            Json.toBytes(other(8).with(Availability.LEAVING, null)),
+            -1);
       }
       await(
           "it has caught up",

@@ -190,7 +190,10 @@ class PlacementTest {
       for (String log : LOGS) {
         owners.put(log, new Ownership(ids.get(random.nextInt(1 + random.nextInt(ids.size()))), 1));
       }
-      ids.stream().skip(1).filter(id -> random.nextInt(3) == 0).forEach(id -> limit(id, random.nextInt(5)));
+      ids.stream()
+          .skip(1)
+          .filter(id -> random.nextInt(3) == 0)
+          .forEach(id -> limit(id, random.nextInt(5)));
       int moves = 0;
       for (List<String> due = misplaced(); !due.isEmpty(); due = misplaced()) {
         String log = due.get(random.nextInt(due.size()));
