@@ -223,6 +223,11 @@ final class Host {
     return busyUntilMs - scheduler.nowMs();
   }
 
+  /** Whether replays or folds have held its other tasks up within that time. */
+  boolean wasBusyWithin(long ms) {
+    return busyUntilMs > 0 && scheduler.nowMs() < busyUntilMs + ms;
+  }
+
   /** How much of its replays and folds is done. */
   long computedMs() {
     return workMs - Math.max(0, busyUntilMs - scheduler.nowMs());
