@@ -268,10 +268,9 @@ public final class Lateness {
    */
   boolean isLate() {
     long prompt = partners.stream().filter(this::isPrompt).count();
-    return prompt > 0
-        && prompt >= Math.min(2, partners.size())
-        && 2 * prompt >= partners.size()
-        && !hasOwnSurge();
+    // One late close is less evidence than a wait that lasts, and needs more than half.
+    int half = (partners.size() + (waitMs() < LATE_MS ? 2 : 1)) / 2;
+    return prompt >= Math.max(half, partners.size() > 1 ? 2 : 1) && !hasOwnSurge();
   }
 
   /** Another machine would do no better with it, and it may pass. */
