@@ -4,6 +4,9 @@ import java.util.List;
 
 /** The regions and the events of a {@link Batch}, checked. Immutable. */
 sealed interface BatchBody permits PlainBody, CodedBody {
+  /** The objects of a batch, its preamble and its body, without what grows with their content. */
+  int OBJECT_BYTES = 680;
+
   /** The most that a row takes beside its merchant's name. */
   int MAX_ROW_OVERHEAD = 21;
 

@@ -81,7 +81,8 @@ final class CodedBody implements BatchBody {
 
   @Override
   public int headHeapBytes() {
-    int heap = 600 + 3 * (bytes.length - events.length()) + Integer.BYTES * events.regionCount();
+    int heap =
+        OBJECT_BYTES + 3 * (bytes.length - events.length()) + Integer.BYTES * events.regionCount();
     for (String region : speltRegions()) {
       heap += 52 + 3 * region.length();
     }

@@ -191,7 +191,7 @@ final class PlainBody implements BatchBody {
   /** A name may take twice its bytes as a string. */
   @Override
   public int headHeapBytes() {
-    return 600 + 3 * eventsOffset + 52 * regions.size();
+    return OBJECT_BYTES + 3 * eventsOffset + 52 * regions.size();
   }
 
   @Override
