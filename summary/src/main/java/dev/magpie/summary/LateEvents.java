@@ -89,6 +89,8 @@ public record LateEvents(
     private final long horizon;
     private final WindowTally.Recorder late = new WindowTally.Recorder();
     private final SortedMap<Key, Long> named = new TreeMap<>();
+    // Kept as it grows, since a group asks for it at each batch.
+    private long namedBytes;
     private Strays tooLate = Strays.NONE;
     private Strays early = Strays.NONE;
 
@@ -111,11 +113,12 @@ public record LateEvents(
     }
 
     public void name(long ownWindow, String merchant) {
-      named.merge(new Key(ownWindow, merchant), 1L, Long::sum);
+      Key key = new Key(ownWindow, merchant);
+      namedBytes += named.merge(key, 1L, Long::sum) == 1 ? heapBytesOf(key) : 0;
     }
 
     public long heapBytes() {
-      return late.heapBytes() + heapBytesOf(named);
+      return late.heapBytes() + namedBytes;
     }
 
     public LateEvents summarize() {
@@ -258,11 +261,12 @@ public record LateEvents(
   }
 
   public long heapBytes() {
-    return onTime.heapBytes() + late.heapBytes() + 40L * settledShort.size() + heapBytesOf(named);
+    long namedBytes = named.keySet().stream().mapToLong(LateEvents::heapBytesOf).sum();
+    return onTime.heapBytes() + late.heapBytes() + 40L * settledShort.size() + namedBytes;
   }
 
-  private static long heapBytesOf(SortedMap<Key, Long> named) {
-    return named.keySet().stream().mapToLong(key -> 150 + 2L * key.merchant.length()).sum();
+  private static long heapBytesOf(Key key) {
+    return 150 + 2L * key.merchant.length();
   }
 
   public void writeTo(WireWriter out) {
