@@ -71,6 +71,12 @@ Unless a note says so, nothing was redated or marked. No result was partial or w
 
 In the bad run at 20 M/s, the worst results came *without* a fault: 5.3 and 14.9 s, each in the window after the failed node had got its logs back.
 
+## What could not be deleted
+
+- **The deadline of a result** (`ResultDeadline`, and the rules around it). Without it, and with late owners handing their logs over, 11 of the 26 scenarios of stutters and slow folds fail, with results of 12 to 15.5 s.
+  In most of them all processors are full, so standbys bear each stall.
+- **The hedge.** Its scenario demands that no log moves when an owner can seal but not fold. Its pause after a takeover is needed more than before, since a moved log's new standby is not following yet.
+
 ## What is left
 
 - **From serving to the seal takes 100 to 400 ms at 12 and 20 M/s,** and is now the largest step. It is longest on a node that inherits two groups. The optimising compiler takes a fifth to a quarter of the survivors' CPU just then, since a first fault takes branches that it has never seen.
