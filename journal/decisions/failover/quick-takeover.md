@@ -34,6 +34,8 @@ The least times are estimates, and add up to about 270 ms.
 **The silence.** A timeout of 200 ms everywhere had made clients move twice on full processors. A short one matters only while a result waits, which is a few percent of the time, so it applies only then.
 It also needs evidence. Most of the panel must have *answered* the round in which witnesses were asked, and no other process may be filling the standby's processors.
 The first version took a panel that had just been asked for one that had answered. Both sides of a split then took logs, which `aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce` showed.
+**It has a price:** on a calm cluster, a pause of 200 to 300 ms at a window's end now costs a node its logs, where it took 300 to 400.
+With windows of a second that would hold a third of the time, and `machinesThatStallInTurnsLoseNoLog` lost logs to it. So neither standbys nor clients hurry with windows under 4 s.
 The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure more than five seconds from a fault, in the seven runs below: 50 measured windows at 3 to 20 M/s, and their warm-ups.
 A closed connection is no evidence here: the kernel of a stopped process keeps it open, and a dead machine sends nothing.
 

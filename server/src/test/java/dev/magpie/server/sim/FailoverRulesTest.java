@@ -378,7 +378,7 @@ class FailoverRulesTest {
             "isMissed"),
         new Rule(
             "and only once most of the panel has answered",
-            "Failover.aSplitOfThePeerNetwork",
+            "Failover.soDoesASplitAtTheEnd",
             DETECTOR,
             "resultIsDue && isMissed",
             "resultIsDue"),

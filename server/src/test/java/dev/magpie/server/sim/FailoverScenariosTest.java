@@ -586,8 +586,19 @@ class FailoverScenariosTest {
 
   @RepeatedTest(SEEDS)
   void aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce() {
-    int nodes = List.of(5, 4, 5, 9).get(seed - 1);
-    Simulation world = cluster(nodes, 1000);
+    assertThatASplitMovesOneSideOnce(cluster(List.of(5, 4, 5, 9).get(seed - 1), 1000), FRESH_MS);
+  }
+
+  /** A window may wait 3 s beyond its grace for senders that try the other side. */
+  @RepeatedTest(SEEDS)
+  void soDoesASplitAtTheEndOfALongWindow() {
+    Simulation world = cluster(List.of(9, 7, 5, 9).get(seed - 1), 10_000);
+    runUntilIntoWindow(world, 9950);
+    assertThatASplitMovesOneSideOnce(world, 3000 + Scenario.PROMPT_MS);
+  }
+
+  private void assertThatASplitMovesOneSideOnce(Simulation world, long lateMs) {
+    int nodes = world.hosts.size();
     List<Host> shuffled = new ArrayList<>(world.hosts);
     Collections.shuffle(shuffled, new Random(seed));
     List<Host> left = shuffled.subList(0, nodes / 2);
@@ -597,7 +608,7 @@ class FailoverScenariosTest {
     long failures = takeoversForFailure(world);
     left.forEach(one -> right.forEach(other -> cut(world, one, other, 30_000)));
 
-    assertCompleteFor(world, 30_500, FRESH_MS);
+    assertCompleteFor(world, 30_500, lateMs);
     long taken = takeoversForFailure(world) - failures;
     assertThat(taken).isIn((long) leftLogs, 17L - leftLogs);
     assertThat(world.metadata.claims() - claims).as("with balancing").isLessThan(2 * taken);

@@ -19,9 +19,12 @@ public record FailoverSettings(long timeoutMs, Readiness readiness) {
     return timeoutMs / 4;
   }
 
-  /** The timeout while a result waits. It leaves the witnesses one heartbeat to answer. */
-  public long hurriedTimeoutMs() {
-    return timeoutMs - heartbeatMs();
+  /**
+   * The timeout while a result waits. It leaves the witnesses one heartbeat to answer. A shorter
+   * pause then costs an owner its logs, which is bearable only if results seldom wait.
+   */
+  public long hurriedTimeoutMs(long windowMs) {
+    return windowMs < 10 * timeoutMs ? timeoutMs : timeoutMs - heartbeatMs();
   }
 
   /** How long an owner that answers may take over one step, such as an entry or a sync. */

@@ -313,7 +313,9 @@ final class FailureDetector {
     }
     boolean isMissed = panelAnsweredMs >= peerOf(owner).heardMs + settings.timeoutMs() / 2;
     long timeoutMs =
-        resultIsDue && isMissed && !contended ? settings.hurriedTimeoutMs() : settings.timeoutMs();
+        resultIsDue && isMissed && !contended
+            ? settings.hurriedTimeoutMs(context.layout().windowMs())
+            : settings.timeoutMs();
     long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : timeoutMs;
     long delayMs = Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
     return Math.max(leastMs, MARGIN * Math.max(delayMs, usualReplyMs(owner)));
