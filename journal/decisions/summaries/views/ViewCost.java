@@ -50,12 +50,12 @@ public class ViewCost {
     }
   }
 
-  /** A case reads LABELSxTUPLES, and then any of: amounts spelt id pair region triple objective listed. */
+  /** A case reads LABELSxTUPLES, and then any of: amounts spelt id pair region triple objective listed decode. */
   static class Traffic {
     final List<Labels> tuples;
     final NameList list;
     final View view;
-    final boolean amounts, id;
+    final boolean amounts, id, onlyDecode;
     final double[] tupleOdds, merchantOdds = zipf(1_000_000, 1.1);
     int batches;
 
@@ -70,6 +70,7 @@ public class ViewCost {
       tuples = List.copyOf(distinct);
       tupleOdds = zipf(tuples.size(), 1);
       amounts = name.contains("amounts");
+      onlyDecode = name.contains("decode");
       id = name.contains(",id");
       list = NameList.of(1, List.of(), IntStream.range(0, 16383).mapToObj(Traffic::merchant).toList(), name.contains("spelt") ? List.of() : tuples);
       view = name.contains("pair") ? View.of(Selection.of("network", "status"))
@@ -105,7 +106,9 @@ public class ViewCost {
     void give(CodedEvents batch, ViewRecorder recorder) {
       int[] small = DECODER.load(batch).smallLatenciesUs();
       DECODER.flags();
-      if (recorder != null) recorder.add(new Columns(DECODER, list, "api", small));
+      if (recorder == null) return;
+      if (!onlyDecode) recorder.add(new Columns(DECODER, list, "api", small));
+      else if (DECODER.tuples() != null && amounts) DECODER.amounts();
     }
   }
 
@@ -124,11 +127,19 @@ public class ViewCost {
     int each = slow ? 500 : 7500, rounds = 7;
     double[] ns = new double[rounds], sealMs = new double[rounds];
     long heap = 0, bytes = 0;
+    // Busy neighbours only ever add time, so each step's best of all rounds is kept too.
+    long[][] best = new long[2][GROUPS * (each / ENTRY + 2)];
+    for (long[] steps : best) Arrays.fill(steps, Long.MAX_VALUE);
+    int step = 0;
     for (int round = 0; round < rounds; round++) {
       List<ViewRecorder> recorders = Stream.generate(() -> new ViewRecorder(List.of(traffic.view))).limit(GROUPS).toList();
       long time = 0;
+      step = 0;
       for (int from = 0; from < each; from += ENTRY) for (ViewRecorder recorder : recorders) {
-        time += turn(traffic, batches, from, Math.min(each, from + ENTRY), recorder) - turn(traffic, batches, from, Math.min(each, from + ENTRY), null);
+        long with = turn(traffic, batches, from, Math.min(each, from + ENTRY), recorder), without = turn(traffic, batches, from, Math.min(each, from + ENTRY), null);
+        time += with - without;
+        best[0][step] = Math.min(best[0][step], with);
+        best[1][step] = Math.min(best[1][step++], without);
         heap = Math.max(heap, recorder.heapBytes());
       }
       long seal = -cpu();
@@ -139,7 +150,8 @@ public class ViewCost {
     }
     Arrays.sort(ns);
     Arrays.sort(sealMs);
-    System.out.printf("%-24s %7.1f ns an event (%.1f to %.1f), with a seal of %.1f ms; %d KB held, a part of %d B%n", name, ns[rounds / 2], ns[0], ns[rounds - 1], sealMs[rounds / 2], heap >> 10, bytes);
+    double quiet = (Arrays.stream(best[0], 0, step).sum() - Arrays.stream(best[1], 0, step).sum() + 1e6 * GROUPS * sealMs[0]) / (GROUPS * each * BATCH);
+    System.out.printf("%-24s %7.1f ns an event (%.1f to %.1f; best steps %.1f), with a seal of %.1f ms; %d KB held, a part of %d B%n", name, ns[rounds / 2], ns[0], ns[rounds - 1], quiet, sealMs[rounds / 2], heap >> 10, bytes);
   }
 
   static long turn(Traffic traffic, CodedEvents[] batches, int from, int to, ViewRecorder recorder) {

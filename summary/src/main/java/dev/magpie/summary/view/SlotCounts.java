@@ -5,8 +5,9 @@ import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
- * Exact counts by slot, laid out so that an event touches one byte. What is rarer lies in hash
- * tables: the carries of those bytes, the failures, and the sums of each slot's units.
+ * Exact counts by slot, laid out so that an event touches one byte, and its amount two adjacent
+ * words. What is rarer lies in hash tables: the carries of those bytes, the failures, and the sums
+ * of failed events, of later units, and beyond 2^63.
  */
 final class SlotCounts {
   private static final byte[] ZEROS = new byte[CellRange.CELLS];
@@ -19,8 +20,13 @@ final class SlotCounts {
   private static final int LOW = 1;
   private static final int HIGH = 2;
 
+  /** The units that come first are mostly the frequent ones. */
+  private static final int FIRST_UNITS = 4;
+
   private final int width;
   private byte[] cells = {};
+  // For each slot and each of the first units, its events and their sum.
+  private long[] firstSums = {};
   private int slots;
   // By slot and cell.
   private final LongIndex rare = new LongIndex(1);
@@ -52,6 +58,17 @@ final class SlotCounts {
 
   /** Likewise. */
   void addAmount(int slot, int unit, boolean failed, long amount) {
+    if (!failed && unit < FIRST_UNITS) {
+      int at = 2 * (slot * FIRST_UNITS + unit);
+      if (at >= firstSums.length) {
+        firstSums = Arrays.copyOf(firstSums, 2 * FIRST_UNITS * (cells.length / width));
+      }
+      if (firstSums[at + LOW] + amount >= 0) {
+        firstSums[at + EVENTS]++;
+        firstSums[at + LOW] += amount;
+        return;
+      }
+    }
     int sum = sums.numberOf(keyOf(slot, 2 * unit + (failed ? 1 : 0)));
     sums.add(sum, EVENTS, 1);
     if (sums.add(sum, LOW, amount) < 0) {
@@ -78,17 +95,18 @@ final class SlotCounts {
         rows[slot].cells.add(cell, rare.value(i, 0));
       }
     }
+    for (int i = 0; i < firstSums.length / 2; i++) {
+      long events = firstSums[2 * i + EVENTS];
+      if (events > 0) {
+        BigInteger sum = BigInteger.valueOf(firstSums[2 * i + LOW]);
+        addSum(rows[i / FIRST_UNITS], unitOf.apply(i % FIRST_UNITS), false, events, sum);
+      }
+    }
     for (int i = 0; i < sums.size(); i++) {
-      int detail = (int) sums.key(i);
-      long events = sums.value(i, EVENTS);
-      BigInteger sum = Weight.sumOf(sums.value(i, HIGH), sums.value(i, LOW));
-      Weight weight =
-          detail % 2 == 1
-              ? new Weight(events, events, sum, sum)
-              : new Weight(events, 0, sum, BigInteger.ZERO);
       Tally row = rows[(int) (sums.key(i) >>> Integer.SIZE)];
-      row.count(weight);
-      row.child(unitOf.apply(detail / 2)).count(weight);
+      int detail = (int) sums.key(i);
+      BigInteger sum = Weight.sumOf(sums.value(i, HIGH), sums.value(i, LOW));
+      addSum(row, unitOf.apply(detail / 2), detail % 2 == 1, sums.value(i, EVENTS), sum);
     }
     // The events without an amount are left.
     for (int slot = 0; slot < slots; slot++) {
@@ -97,6 +115,12 @@ final class SlotCounts {
       row.count(Weight.of(row.cells.from(0) - counted.events(), failures[slot] - counted.failed()));
     }
     return rows;
+  }
+
+  private static void addSum(Tally row, Key unit, boolean failed, long events, BigInteger sum) {
+    Weight weight = new Weight(events, failed ? events : 0, sum, failed ? sum : BigInteger.ZERO);
+    row.count(weight);
+    row.child(unit).count(weight);
   }
 
   private Tally rowOfBytes(int slot) {
@@ -114,6 +138,7 @@ final class SlotCounts {
   }
 
   long heapBytes() {
-    return 64L + cells.length + rare.heapBytes() + sums.heapBytes();
+    long direct = cells.length + (long) Long.BYTES * firstSums.length;
+    return 80 + direct + rare.heapBytes() + sums.heapBytes();
   }
 }
