@@ -104,9 +104,9 @@ final class Combinations {
     forEachIn(leftOut, first, length, i -> slotOf[i] = Numbering.NONE);
     counts.growTo(usesFields ? slots.size() : labels.size());
     if (view.isObjective()) {
-      countOutcomes(batch, failed, first, slotOf);
+      counts.count(slotOf, outcomesOf(batch, failed, first, length));
     } else {
-      countLatencies(batch, first, slotOf);
+      counts.count(slotOf, cellsOf(batch, first, length));
       addAmounts(batch, failed, first, slotOf);
     }
     forEachIn(
@@ -168,22 +168,22 @@ final class Combinations {
     }
   }
 
-  private void countLatencies(EventColumns batch, int first, int[] slotOf) {
-    for (int i = 0; i < slotOf.length; i++) {
-      if (slotOf[i] != Numbering.NONE) {
-        counts.count(slotOf[i], CellRange.cellOf(batch.latencyUs(first + i)));
-      }
+  private static int[] cellsOf(EventColumns batch, int first, int length) {
+    int[] cells = new int[length];
+    for (int i = 0; i < length; i++) {
+      cells[i] = CellRange.cellOf(batch.latencyUs(first + i));
     }
+    return cells;
   }
 
-  private void countOutcomes(EventColumns batch, BitSet failed, int first, int[] slotOf) {
+  private int[] outcomesOf(EventColumns batch, BitSet failed, int first, int length) {
     long underUs = view.underUs();
-    for (int i = 0; i < slotOf.length; i++) {
-      if (slotOf[i] != Numbering.NONE) {
-        int ifQuick = failed.get(first + i) ? CellRange.ONLY_FAILED : CellRange.GOOD;
-        counts.count(slotOf[i], batch.latencyUs(first + i) > underUs ? CellRange.SLOW : ifQuick);
-      }
+    int[] cells = new int[length];
+    for (int i = 0; i < length; i++) {
+      int ifQuick = failed.get(first + i) ? CellRange.ONLY_FAILED : CellRange.GOOD;
+      cells[i] = batch.latencyUs(first + i) > underUs ? CellRange.SLOW : ifQuick;
     }
+    return cells;
   }
 
   private void addAmounts(EventColumns batch, BitSet failed, int first, int[] slotOf) {

@@ -53,21 +53,35 @@ final class Numbering<T> {
     int[] given = column.numbers();
     int[] listed = knownOf(column);
     int[] own = new int[column.own()];
-    int listedCount = column.listed();
-    int firstOwn = column.firstOwn();
     for (int i = 0; i < out.length; i++) {
-      int value = given[first + i];
-      if (value < 0) {
-        out[i] = NONE;
-        continue;
+      i = numberKnown(given, first, listed, column.listed(), out, i);
+      if (i < out.length) {
+        int value = given[first + i];
+        boolean isListed = value < column.listed();
+        int place = isListed ? value : value - column.firstOwn();
+        out[i] = value < 0 ? NONE : lookUp(column, value, isListed ? listed : own, place);
       }
-      int[] known = value < listedCount ? listed : own;
-      int place = value < listedCount ? value : value - firstOwn;
-      if (known[place] == 0) {
-        known[place] = numberOf(column.values().apply(value)) + BIAS;
-      }
-      out[i] = known[place] - BIAS;
     }
+  }
+
+  /** The usual case, in a loop that calls nothing. Returns the first event that it cannot do. */
+  private static int numberKnown(
+      int[] given, int first, int[] listed, int listedCount, int[] out, int from) {
+    for (int i = from; i < out.length; i++) {
+      int value = given[first + i];
+      if (value < 0 || value >= listedCount || listed[value] == 0) {
+        return i;
+      }
+      out[i] = listed[value] - BIAS;
+    }
+    return out.length;
+  }
+
+  private int lookUp(Column<T> column, int value, int[] known, int place) {
+    if (known[place] == 0) {
+      known[place] = numberOf(column.values().apply(value)) + BIAS;
+    }
+    return known[place] - BIAS;
   }
 
   private int[] knownOf(Column<T> column) {

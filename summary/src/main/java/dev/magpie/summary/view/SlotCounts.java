@@ -45,9 +45,19 @@ final class SlotCounts {
     }
   }
 
-  void count(int slot, int cell) {
-    if (++cells[slot * width + cell] == 0) {
-      rare.add(rare.numberOf(keyOf(slot, cell)), 0, 1 << Byte.SIZE);
+  /**
+   * Counts the events whose slots are not negative. The inner loop is short and calls nothing, so
+   * that the cache misses of many events overlap.
+   */
+  void count(int[] slotOf, int[] cellOf) {
+    byte[] bytes = cells;
+    for (int i = 0; i < slotOf.length; i++) {
+      while (i < slotOf.length && (slotOf[i] < 0 || ++bytes[slotOf[i] * width + cellOf[i]] != 0)) {
+        i++;
+      }
+      if (i < slotOf.length) {
+        rare.add(rare.numberOf(keyOf(slotOf[i], cellOf[i])), 0, 1 << Byte.SIZE);
+      }
     }
   }
 
