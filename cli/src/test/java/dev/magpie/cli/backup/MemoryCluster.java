@@ -16,6 +16,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.port.ApiServer;
+import dev.magpie.server.api.port.StartGate;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
@@ -137,6 +138,8 @@ final class MemoryCluster implements AutoCloseable {
             Runnable::run,
             new HeapShares(2L << 30));
     restart();
+    StartGate gate = new StartGate();
+    gate.open();
     server =
         new ApiServer(
             sockets,
@@ -144,7 +147,8 @@ final class MemoryCluster implements AutoCloseable {
             Reflection.newProxy(
                 Backend.class, (proxy, method, given) -> backend(method.getName(), given)),
             null,
-            new Limits(1000, 64, 64 << 20, HOUR_MS, HOUR_MS, HOUR_MS));
+            new Limits(1000, 64, 64 << 20, HOUR_MS, HOUR_MS, HOUR_MS),
+            gate);
     api = new NodeApi(URI.create("http://127.0.0.1:" + server.address().getPort()));
   }
 

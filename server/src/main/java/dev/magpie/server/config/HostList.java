@@ -198,22 +198,12 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
     // since it opens every port to whoever reaches it. Turn it on only in a test network that
     // nobody else reaches. See journal/decisions/operations/deployment.md and
     // journal/decisions/security/security.md.
-    if (!file.flag("insecure")) {
-      SecurityFiles files = SecurityFiles.in(Path.of(""), place.id());
-      keys.put(
-          "security",
-          Map.of(
-              "ca",
-              files.ca().toString(),
-              "certificate",
-              files.certificate().toString(),
-              "key",
-              files.key().toString(),
-              "tokens",
-              files.tokens().toString()));
-    }
+    boolean insecure = file.flag("insecure");
+    Path folder = configDir.resolve(place.id()).normalize();
+    keys.put("insecure", true);
+    NodeConfig plain = ConfigReader.read(file.select(SHARED, keys), folder);
     return new Node(
-        ConfigReader.read(file.select(SHARED, keys), configDir.resolve(place.id())),
+        insecure ? plain : plain.withSecurity(SecurityFiles.in(folder, place.id())),
         place.group().list("java_options", option -> option),
         // An endpoint refuses what is no host's name.
         place

@@ -308,18 +308,12 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<ClusterClock.Leapt> leap(long maxWindows) {
-    return parts()
-        .clock()
-        .leap(maxWindows)
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
+    return Retry.refusing(parts().clock().leap(maxWindows));
   }
 
   @Override
   public CompletableFuture<Integer> finalizeUpgrade() {
-    return parts()
-        .metadata()
-        .finalizeUpgrade()
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
+    return Retry.refusing(parts().metadata().finalizeUpgrade());
   }
 
   /** A node that is being drained is not, so that load balancers send it nothing more. */
@@ -337,14 +331,7 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     if (joined.isDone()) {
-      return StatusSurvey.take(
-          parts().core(),
-          parts().metadata(),
-          parts().clock().status(),
-          seatKeeper.seating(),
-          parts().storage().logs().copies(),
-          parts().storage().logs().receiptCopies(),
-          isWell());
+      return StatusSurvey.take(parts(), seatKeeper.seating(), isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);

@@ -13,7 +13,6 @@ import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.cluster.ScatterGather;
 import dev.magpie.server.contracts.cluster.SharedSettings;
 import dev.magpie.server.contracts.runtime.Peers;
-import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.Seating;
 import dev.magpie.server.failover.takeover.LogState;
 import dev.magpie.server.result.publish.Publisher;
@@ -70,21 +69,13 @@ final class StatusSurvey {
   }
 
   static CompletableFuture<ClusterStatus> take(
-      Core core,
-      Metadata metadata,
-      ClusterStatus.Clock clock,
-      Seating seating,
-      int copies,
-      int receiptCopies,
-      boolean selfReady) {
-    Context context = core.context();
+      NodeBackend.Joined parts, Seating seating, boolean selfReady) {
+    Context context = parts.core().context();
+    ClusterStatus.Clock clock = parts.clock().status();
     return scatterGather(context)
         .ask(List.copyOf(context.directory().view().members().keySet()))
         .thenApply(
-            reports ->
-                new StatusSurvey(context, seating, reports)
-                    .status(
-                        metadata, core.feed().latest(), clock, copies, receiptCopies, selfReady));
+            reports -> new StatusSurvey(context, seating, reports).status(parts, clock, selfReady));
   }
 
   static void serve(Context context, Supplier<Report> own) {
@@ -103,12 +94,9 @@ final class StatusSurvey {
   }
 
   private ClusterStatus status(
-      Metadata metadata,
-      long latest,
-      ClusterStatus.Clock clock,
-      int copies,
-      int receiptCopies,
-      boolean selfReady) {
+      NodeBackend.Joined parts, ClusterStatus.Clock clock, boolean selfReady) {
+    long latest = parts.core().feed().latest();
+    int copies = parts.storage().logs().copies();
     Layout layout = context.layout();
     int possibleCopies = (int) Math.min(copies, storageMachinesUp());
     List<ClusterStatus.Group> groups = new ArrayList<>();
@@ -154,8 +142,8 @@ final class StatusSurvey {
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
     return new ClusterStatus(
         context.self(),
-        metadata.clusterId(),
-        metadata.format(),
+        parts.metadata().clusterId(),
+        parts.metadata().format(),
         selfReady && troubledLogs.isEmpty(),
         selfReady && troubledLogs.keySet().stream().allMatch(FULL::equals),
         waitingFor,
@@ -165,7 +153,7 @@ final class StatusSurvey {
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
         clock,
         copies,
-        receiptCopies,
+        parts.storage().logs().receiptCopies(),
         membersAndVoters().stream().map(this::describe).toList(),
         groups);
   }

@@ -42,11 +42,6 @@ public final class Grant {
     return token;
   }
 
-  /** See {@link TokenLimits#audience}. */
-  public String audience() {
-    return limits.audience();
-  }
-
   public Predicate<String> sources() {
     return sources;
   }

@@ -19,6 +19,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -97,20 +98,24 @@ public final class TokenFile {
 
   public static void change(Path path, String name, UnaryOperator<Entry> change)
       throws IOException {
-    Path file = targetOf(path);
-    try (EditLock lock = EditLock.on(file)) {
-      List<Entry> entries = read(file);
-      int index = indexOf(name, entries, file);
-      entries.set(index, change.apply(entries.get(index)));
-      write(file, entries);
-    }
+    edit(path, name, (entries, index) -> entries.set(index, change.apply(entries.get(index))));
   }
 
   public static void revoke(Path path, String name) throws IOException {
+    edit(path, name, List::remove);
+  }
+
+  /** The edit is given all tokens, and the index of the one with this name. */
+  private static void edit(Path path, String name, ObjIntConsumer<List<Entry>> edit)
+      throws IOException {
     Path file = targetOf(path);
     try (EditLock lock = EditLock.on(file)) {
       List<Entry> entries = read(file);
-      entries.remove(indexOf(name, entries, file));
+      int index = entries.stream().map(Entry::name).toList().indexOf(name);
+      if (index < 0) {
+        throw new IllegalArgumentException(file + " has no token called " + name);
+      }
+      edit.accept(entries, index);
       write(file, entries);
     }
   }
@@ -118,14 +123,6 @@ public final class TokenFile {
   /** A change renames a new file into place, which would replace a link and not its target. */
   private static Path targetOf(Path path) throws IOException {
     return Files.isSymbolicLink(path) ? path.toRealPath() : path;
-  }
-
-  private static int indexOf(String name, List<Entry> entries, Path file) {
-    int index = entries.stream().map(Entry::name).toList().indexOf(name);
-    if (index < 0) {
-      throw new IllegalArgumentException(file + " has no token called " + name);
-    }
-    return index;
   }
 
   static String hashOf(String token) {

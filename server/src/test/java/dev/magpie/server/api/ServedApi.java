@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.FreePorts;
 import dev.magpie.server.api.port.ApiServer;
+import dev.magpie.server.api.port.StartGate;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import java.io.IOException;
@@ -46,7 +47,9 @@ abstract class ServedApi {
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.freePort());
     try {
-      return new ApiServer(loops, address, backend, security, limits);
+      StartGate gate = new StartGate();
+      gate.open();
+      return new ApiServer(loops, address, backend, security, limits, gate);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

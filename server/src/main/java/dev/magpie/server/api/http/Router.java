@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend;
 import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.security.AuditLog.Outcome;
 import dev.magpie.server.security.Scope;
@@ -14,9 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +32,11 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
   private final AuditLog audit;
   private final QueryParameters parameters;
-  private final Predicate<String> isNode;
-  private final Supplier<@Nullable String> clusterId;
-  private final LongSupplier generation;
+  private final Backend backend;
 
-  /** {@code isNode} tells whether a URL is that of one of the cluster's nodes. */
-  public Router(
-      AuditLog audit,
-      Predicate<String> isNode,
-      Supplier<@Nullable String> clusterId,
-      LongSupplier generation,
-      QueryParameters parameters) {
-    this.generation = generation;
+  public Router(AuditLog audit, Backend backend, QueryParameters parameters) {
     this.parameters = parameters;
-    this.clusterId = clusterId;
-    this.isNode = isNode;
+    this.backend = backend;
     this.audit = audit;
   }
 
@@ -103,11 +91,11 @@ public final class Router {
    */
   public void checkCluster(Request request) {
     String meant = request.headers().get(Headers.CLUSTER);
-    if (meant != null && !meant.equals(clusterId.get())) {
+    if (meant != null && !meant.equals(backend.clusterId())) {
       throw Refusal.unavailable("this node has not joined the cluster that the request names");
     }
     String seen = request.headers().get(Headers.GENERATION);
-    long known = generation.getAsLong();
+    long known = backend.generation();
     if (seen != null && Request.number(Headers.GENERATION, seen) > known) {
       throw new Refusal(
           Refusal.UNAVAILABLE,
@@ -120,7 +108,7 @@ public final class Router {
 
   /** Throws, or fails its future with, whatever should become a problem document. */
   public CompletableFuture<Response> answer(Request request) {
-    String ours = clusterId.get();
+    String ours = backend.clusterId();
     boolean named = request.headers().contains(Headers.CLUSTER);
     CompletableFuture<Response> answer = route(request);
     // What anyone may ask tells nothing of the cluster that the caller did not know.
@@ -130,7 +118,7 @@ public final class Router {
             response ->
                 response
                     .with(Headers.CLUSTER, ours)
-                    .with(Headers.GENERATION, Long.toString(generation.getAsLong())));
+                    .with(Headers.GENERATION, Long.toString(backend.generation())));
   }
 
   private CompletableFuture<Response> route(Request request) {
@@ -166,7 +154,7 @@ public final class Router {
 
   /** A dashboard whose own node has failed reads from another. No other page may read answers. */
   public boolean mayRead(@Nullable String origin) {
-    return origin != null && isNode.test(origin);
+    return origin != null && backend.isNodeUrl(origin);
   }
 
   private boolean isPreflight(Request request) {

@@ -98,18 +98,13 @@ public final class LatestAnswer {
   }
 
   private static void write(Page page, WindowResult.Region region) {
-    page.gauge(
-        "region_events",
-        "A region's events in the window, exactly.",
-        region.events(),
-        "region",
-        region.region());
+    String[] name = {"region", region.region()};
+    page.gauge("region_events", "A region's events in the window, exactly.", region.events(), name);
     page.gauge(
         "region_failed_events",
         "A region's events in the window that failed, exactly.",
         region.failedEvents(),
-        "region",
-        region.region());
+        name);
     for (WindowResult.Percentile each : region.percentiles()) {
       // Prometheus keeps the label "quantile" for summaries.
       String[] labels = {"region", region.region(), "q", Double.toString(each.q())};

@@ -152,12 +152,7 @@ public final class AttributeDecider {
   }
 
   private CompletableFuture<AttributeSchedule> askOwner(GroupRequests.ExtendAttributes wish) {
-    return context
-        .askOwner(Context.groupLog(wish.group()), wish, ASK_TIMEOUT_MS)
-        .exceptionally(
-            failure -> {
-              throw Retry.asRefusal(failure);
-            });
+    return Retry.refusing(context.askOwner(Context.groupLog(wish.group()), wish, ASK_TIMEOUT_MS));
   }
 
   private CompletableFuture<Guidance> store(AttributeSchedule logged) {

@@ -10,6 +10,7 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.api.routes.AwaitedBody;
 import dev.magpie.server.api.routes.Grpc;
 import dev.magpie.server.api.routes.JsonClaims;
 import dev.magpie.server.api.routes.Traces;
@@ -277,7 +278,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
           } else if (response.bytes().length > SlicedBody.LARGE_BYTES) {
             openStream(
                 response,
-                SlicedBody.of(response.bytes()),
+                AwaitedBody.of(response.bytes()),
                 OptionalLong.of(response.bytes().length));
           } else {
             sendWhole(response);

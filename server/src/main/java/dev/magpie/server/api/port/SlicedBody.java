@@ -4,10 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.StreamedBody;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +27,6 @@ final class SlicedBody implements StreamedBody {
     this.token = token;
     this.body = body;
     this.room = room;
-  }
-
-  /** A body of one piece. */
-  static StreamedBody of(byte[] bytes) {
-    Queue<byte[]> left = new ArrayDeque<>(List.of(bytes));
-    return new StreamedBody() {
-      @Override
-      public CompletableFuture<List<byte[]>> next() {
-        return completedFuture(left.isEmpty() ? List.of() : List.of(left.remove()));
-      }
-
-      @Override
-      public byte[] brokenOff(Refusal why) {
-        return END;
-      }
-    };
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A body of one piece that is still being worked out. The work stops if its reader leaves. */
-final class AwaitedBody implements StreamedBody {
+public final class AwaitedBody implements StreamedBody {
   private final CompletableFuture<byte[]> bytes;
   private final Runnable stop;
   private boolean given;
@@ -17,6 +17,11 @@ final class AwaitedBody implements StreamedBody {
   AwaitedBody(CompletableFuture<byte[]> bytes, Runnable stop) {
     this.bytes = bytes;
     this.stop = stop;
+  }
+
+  /** One that is at hand. */
+  public static StreamedBody of(byte[] bytes) {
+    return new AwaitedBody(completedFuture(bytes), () -> {});
   }
 
   @Override

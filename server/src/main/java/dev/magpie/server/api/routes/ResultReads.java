@@ -14,6 +14,7 @@ import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -281,17 +282,15 @@ final class ResultReads {
       } else if (from > last) {
         length.complete(OptionalLong.of(bytesBefore));
       } else {
-        completedFuture(from)
-            .thenCompose(first -> page(first, last))
-            .thenAcceptAsync(
-                page -> measure(from + page.size(), bytesBefore + bytesOf(page), length), workers)
-            .exceptionallyCompose(
-                failure -> measureAnewIfExpired(from, failure).thenAccept(length::complete))
-            .exceptionally(
-                failure -> {
-                  length.completeExceptionally(failure);
-                  return null;
-                });
+        Futures.passFailure(
+            completedFuture(from)
+                .thenCompose(first -> page(first, last))
+                .thenAcceptAsync(
+                    page -> measure(from + page.size(), bytesBefore + bytesOf(page), length),
+                    workers)
+                .exceptionallyCompose(
+                    failure -> measureAnewIfExpired(from, failure).thenAccept(length::complete)),
+            length);
       }
     }
 

@@ -49,13 +49,7 @@ public final class Routes {
   private final SpanCounts spans = new SpanCounts();
 
   private Routes(Backend backend, Executor workers, AuditLog audit) {
-    this.router =
-        new Router(
-            audit,
-            backend::isNodeUrl,
-            backend::clusterId,
-            backend::generation,
-            new QueryParameters(description));
+    this.router = new Router(audit, backend, new QueryParameters(description));
     this.backend = backend;
     this.workers = workers;
   }
@@ -213,11 +207,10 @@ public final class Routes {
   }
 
   private CompletableFuture<Response> drainStatus(String token, String node) {
-    if (!drainReads.tryTake(Caller.of(token), 1)) {
-      throw Refusal.overloaded("this node is answering too many questions about drains");
-    }
-    return json(completedFuture(node).thenCompose(same -> backend.nodes().drainStatus(node)))
-        .whenComplete((answer, failure) -> drainReads.giveBack(Caller.of(token), 1));
+    String busy = "this node is answering too many questions about drains";
+    return json(
+        drainReads.holdWhile(
+            Caller.of(token), new Object(), busy, () -> backend.nodes().drainStatus(node)));
   }
 
   private CompletableFuture<Response> giveUpOn(String node) {

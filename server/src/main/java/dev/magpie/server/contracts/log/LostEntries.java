@@ -1,6 +1,8 @@
 package dev.magpie.server.contracts.log;
 
 import dev.magpie.server.contracts.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A read began at an entry that an operator has given up, because no copy of it was left. */
@@ -17,6 +19,16 @@ public final class LostEntries extends RuntimeException {
   /** The loss behind a future's failure, or null if it failed for another reason. */
   public static @Nullable LostEntries in(Throwable failure) {
     return Loop.cause(failure) instanceof LostEntries lost ? lost : null;
+  }
+
+  /** The read's outcome, or the other one if the read began at a lost entry. */
+  public static <T> CompletableFuture<T> orIfLost(
+      CompletableFuture<T> read, Function<LostEntries, CompletableFuture<T>> instead) {
+    return read.exceptionallyCompose(
+        failure ->
+            Loop.cause(failure) instanceof LostEntries lost
+                ? instead.apply(lost)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** All entries from this one up to {@link #end} are lost. The one before it may be too. */

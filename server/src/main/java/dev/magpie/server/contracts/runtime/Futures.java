@@ -47,30 +47,28 @@ public final class Futures {
     return all(futures).thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** If the step fails, so does the outcome. */
+  public static void passFailure(CompletableFuture<?> step, CompletableFuture<?> outcome) {
+    step.exceptionally(
+        failure -> {
+          outcome.completeExceptionally(failure);
+          return null;
+        });
+  }
+
   /** Completes when all have, or fails as soon as one does. */
   public static CompletableFuture<Void> allOrFirstFailure(
       List<? extends CompletableFuture<?>> futures) {
     CompletableFuture<Void> all = all(futures);
-    futures.forEach(
-        future ->
-            future.exceptionally(
-                failure -> {
-                  all.completeExceptionally(failure);
-                  return null;
-                }));
+    futures.forEach(future -> passFailure(future, all));
     return all;
   }
 
   /** The first value that any of them gives. It fails once all have failed. Needs at least one. */
   public static <T> CompletableFuture<T> firstValueOf(List<CompletableFuture<T>> futures) {
     CompletableFuture<T> first = new CompletableFuture<>();
-    all(futures.stream().map(future -> future.thenAccept(first::complete)).toList())
-        .whenComplete(
-            (done, failure) -> {
-              if (failure != null) {
-                first.completeExceptionally(failure);
-              }
-            });
+    passFailure(
+        all(futures.stream().map(future -> future.thenAccept(first::complete)).toList()), first);
     return first;
   }
 

@@ -26,6 +26,11 @@ public final class Retry {
         : Refusal.unavailable(reasonOf(cause));
   }
 
+  /** The same outcome, but any failure {@linkplain #asRefusal as a refusal}. */
+  public static <T> CompletableFuture<T> refusing(CompletableFuture<T> work) {
+    return work.exceptionallyCompose(failure -> CompletableFuture.failedFuture(asRefusal(failure)));
+  }
+
   public static String reasonOf(Throwable failure) {
     return Futures.messageOf(failure);
   }

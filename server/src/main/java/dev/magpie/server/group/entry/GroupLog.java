@@ -54,13 +54,8 @@ public final class GroupLog {
     if (index >= end) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return entryAt(index)
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                LostEntries.in(failure) == null
-                    ? CompletableFuture.failedFuture(failure)
-                    : entryAfterLoss(index, end));
+    return LostEntries.orIfLost(
+        entryAt(index).thenApply(Optional::of), lost -> entryAfterLoss(index, end));
   }
 
   /** Reads in long steps, since a whole segment may be lost. */
@@ -68,15 +63,10 @@ public final class GroupLog {
     if (index >= end) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return logs.read(name, index, end)
-        .thenApplyAsync(read -> Optional.of(GroupEntry.parseHead(read.get(0))), compute)
-        .exceptionallyCompose(
-            failure -> {
-              LostEntries lost = LostEntries.in(failure);
-              return lost == null
-                  ? CompletableFuture.failedFuture(failure)
-                  : entryAfterLoss(lost.end(), end);
-            });
+    return LostEntries.orIfLost(
+        logs.read(name, index, end)
+            .thenApplyAsync(read -> Optional.of(GroupEntry.parseHead(read.get(0))), compute),
+        lost -> entryAfterLoss(lost.end(), end));
   }
 
   /** The heads of a durable entry's batches, or nothing if the entry is given up or trimmed. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.history.replay.WindowEntries;
 import java.util.List;
@@ -60,12 +61,7 @@ final class LogScan {
   }
 
   private void await(CompletableFuture<List<byte[]>> read) {
-    read.thenAcceptAsync(this::take, threads)
-        .exceptionally(
-            failure -> {
-              outcome.completeExceptionally(failure);
-              return null;
-            });
+    Futures.passFailure(read.thenAcceptAsync(this::take, threads), outcome);
   }
 
   private void take(List<byte[]> read) {

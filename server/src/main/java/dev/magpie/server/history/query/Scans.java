@@ -112,16 +112,12 @@ final class Scans {
   private CompletableFuture<Location> locate(Locate request) {
     int group = request.group();
     String log = Context.groupLog(group);
-    return context
-        .askOwner(log, new GroupRequests.SealedQuery(group), SEAL_TIMEOUT_MS)
-        .thenCompose(seal -> WindowEntries.find(context, group, request.from(), request.to(), seal))
-        .handle(
-            (entries, failure) -> {
-              if (failure != null) {
-                throw Retry.asRefusal(failure);
-              }
-              return new Location(entries, scannersOf(log, entries));
-            });
+    return Retry.refusing(
+            context
+                .askOwner(log, new GroupRequests.SealedQuery(group), SEAL_TIMEOUT_MS)
+                .thenCompose(
+                    seal -> WindowEntries.find(context, group, request.from(), request.to(), seal)))
+        .thenApply(entries -> new Location(entries, scannersOf(log, entries)));
   }
 
   /**

@@ -274,13 +274,9 @@ public final class RestoredPast {
 
   /** One attempt. Empty if an entry of the piece was given up. */
   private CompletableFuture<Optional<byte[]>> read(Place place) {
-    return PieceEntry.readJoined(context.logs(), place.index(), place.end())
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                LostEntries.in(failure) == null
-                    ? CompletableFuture.failedFuture(failure)
-                    : completedFuture(Optional.empty()));
+    return LostEntries.orIfLost(
+        PieceEntry.readJoined(context.logs(), place.index(), place.end()).thenApply(Optional::of),
+        lost -> completedFuture(Optional.empty()));
   }
 
   private static Refusal lost(long window, String why) {

@@ -103,9 +103,7 @@ public final class Restores {
   }
 
   private CompletableFuture<Restore> ask(Peers.Request<Restore> request) {
-    return context
-        .askOwner(Context.RESULTS_LOG, request, TIMEOUT_MS)
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
+    return Retry.refusing(context.askOwner(Context.RESULTS_LOG, request, TIMEOUT_MS));
   }
 
   private CompletableFuture<Restore> asPublisher(

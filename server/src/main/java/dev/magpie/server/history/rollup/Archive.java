@@ -256,15 +256,12 @@ final class Archive {
     if (cached != null || !isDurable(block)) {
       return completedFuture(Optional.ofNullable(cached));
     }
-    return patiently(() -> read(block).exceptionallyCompose(failure -> ifLost(block, failure)))
+    return patiently(() -> LostEntries.orIfLost(read(block), lost -> ifLost(block)))
         .thenApplyAsync(bytes -> decode(block, bytes), loop);
   }
 
   /** A lost block can be made again from its children. A lost window is named as such. */
-  private CompletableFuture<byte[]> ifLost(Block block, Throwable failure) {
-    if (LostEntries.in(failure) == null) {
-      return CompletableFuture.failedFuture(failure);
-    }
+  private CompletableFuture<byte[]> ifLost(Block block) {
     long window = context.firstWindow() + block.start();
     return completedFuture(
         block.level() > 0

@@ -22,7 +22,7 @@ record Asked(
     return kind != Kind.BUCKETS && kind != Kind.SUMMARY;
   }
 
-  Question<?> about(WindowRuns span) {
+  Question about(WindowRuns span) {
     return switch (kind) {
       case ROLLUP -> new RangeQuestion(span, latencies);
       case MERCHANT -> new MerchantQuestion(span, merchant, step);

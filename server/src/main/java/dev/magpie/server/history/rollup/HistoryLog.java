@@ -1,5 +1,6 @@
 package dev.magpie.server.history.rollup;
 
+import static dev.magpie.server.contracts.log.LostEntries.orIfLost;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,7 +16,6 @@ import dev.magpie.summary.ShardSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /**
  * The stored summaries of {@link Period}s, which outlive those of their windows. Thread-safe.
@@ -94,14 +94,14 @@ final class HistoryLog {
     if (!hasChildren(period)) {
       return storedHour(period).thenApply(Optional::of);
     }
-    return unlessLost(
+    return orIfLost(
         entryOf(period).thenApply(stored -> stored.filter(summary -> !Archive.hasLoss(summary))),
-        () -> lost(period));
+        loss -> lost(period));
   }
 
   /** One attempt at all that the history has of an hour that is durable. */
   CompletableFuture<RangeSummary> storedHour(Period hour) {
-    return unlessLost(entryOf(hour), () -> completedFuture(Optional.of(gapFor(hour, true))))
+    return orIfLost(entryOf(hour), loss -> completedFuture(Optional.of(gapFor(hour, true))))
         .thenCompose(
             entry ->
                 entry.isPresent() && !Archive.hasLoss(entry.get())
@@ -118,9 +118,9 @@ final class HistoryLog {
                 return completedFuture(entry);
               }
               var chunks = LargeSummaries.resolve(context, Context.HISTORY_LOG, pointer.get());
-              return unlessLost(
+              return orIfLost(
                   decode(hour, chunks).thenApply(revised -> revised.orElse(entry)),
-                  () -> completedFuture(Archive.hasLoss(entry) ? entry : gapFor(hour, true)));
+                  loss -> completedFuture(Archive.hasLoss(entry) ? entry : gapFor(hour, true)));
             });
   }
 
@@ -171,19 +171,13 @@ final class HistoryLog {
     if (period.to() >= feed.oldestSummaryKept()) {
       return completedFuture(Optional.empty());
     }
-    return unlessLost(
+    return orIfLost(
         entryOf(new Period(hours, hours.hourOf(period.from()), 0))
             .thenApply(intact -> Optional.<RangeSummary>empty()),
-        () ->
+        loss ->
             revisions
                 .anyWithin(period)
                 .thenApply(some -> some ? Optional.empty() : Optional.of(gapFor(period, true))));
-  }
-
-  private static <T> CompletableFuture<T> unlessLost(
-      CompletableFuture<T> read, Supplier<CompletableFuture<T>> ifLost) {
-    return read.exceptionallyCompose(
-        failure -> LostEntries.in(failure) == null ? failedFuture(failure) : ifLost.get());
   }
 
   private RangeSummary gapFor(Period period, boolean lost) {

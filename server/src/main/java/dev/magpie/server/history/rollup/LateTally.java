@@ -1,5 +1,6 @@
 package dev.magpie.server.history.rollup;
 
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Run;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -165,6 +168,24 @@ final class LateTally {
     this.horizon = LateEvents.horizonOf(windowMs);
     this.isWanted = isWanted;
     this.exact = span.firstExpired() == LateEvents.NO_WINDOW;
+  }
+
+  /** Adds the parts, each of which the sink sees, and finishes. Gives what the range lacks. */
+  CompletableFuture<List<Missing>> addAll(
+      ArchiveWalk walk,
+      Grid grid,
+      CompletableFuture<Lookahead> later,
+      BiConsumer<RangeSummary, Part> sink) {
+    List<RangeSummary.Gap> gaps = new ArrayList<>();
+    return walk.forEach(
+            grid.parts(),
+            summary -> {
+              RangeSummary.extend(gaps, summary.gaps());
+              sink.accept(summary, add(summary));
+            })
+        .thenCompose(done -> later)
+        .thenAccept(this::finish)
+        .thenApply(done -> span.missing(gaps));
   }
 
   Part add(RangeSummary summary) {

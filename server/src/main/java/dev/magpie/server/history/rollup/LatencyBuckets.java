@@ -1,7 +1,7 @@
 package dev.magpie.server.history.rollup;
 
-import dev.magpie.protocol.Lacks;
 import dev.magpie.server.Context;
+import dev.magpie.server.history.rollup.Rollups.Answer;
 import dev.magpie.summary.latency.LatencySummary;
 import java.util.List;
 import java.util.Map;
@@ -19,22 +19,18 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
   public static final List<Integer> LIMITS_MS =
       List.of(5, 10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000);
 
-  record Of(WindowRuns span) implements Question<LatencyBuckets> {
+  record Of(WindowRuns span) implements Question {
     @Override
-    public CompletableFuture<LatencyBuckets> answer(
+    public CompletableFuture<Answer> answer(
         Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
       LatencyBuckets sum = new LatencyBuckets(new TreeMap<>());
       return walk.forEach(
               span.parts(Hours.of(context)),
               part ->
                   part.forEachRegion((region, latencies) -> sum.add(region, countsOf(latencies))))
-          .thenApply(done -> sum);
-    }
 
-    /** A counter cannot tell what it lacks. */
-    @Override
-    public Lacks lacksIn(LatencyBuckets answer) {
-      return new Lacks(List.of(), List.of());
+          // A counter cannot tell what it lacks.
+          .thenApply(done -> Answer.of(sum, List.of(), List.of()));
     }
   }
 

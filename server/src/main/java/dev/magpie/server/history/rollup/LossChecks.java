@@ -129,14 +129,8 @@ final class LossChecks {
 
   /** The entries from the first on are either all intact or all lost, up to the row's end. */
   private static <T> CompletableFuture<Row<T>> rowOf(Reader<T> log, long from, long end) {
-    return log.read(from, end)
-        .thenApply(entries -> new Row<>(entries, from + entries.size()))
-        .exceptionallyCompose(
-            failure -> {
-              LostEntries lost = LostEntries.in(failure);
-              return lost == null
-                  ? failedFuture(failure)
-                  : completedFuture(new Row<>(List.of(), lost.end()));
-            });
+    return LostEntries.orIfLost(
+        log.read(from, end).thenApply(entries -> new Row<>(entries, from + entries.size())),
+        lost -> completedFuture(new Row<>(List.of(), lost.end())));
   }
 }

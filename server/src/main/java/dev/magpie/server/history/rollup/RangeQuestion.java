@@ -1,11 +1,11 @@
 package dev.magpie.server.history.rollup;
 
-import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.history.rollup.Rollups.Answer;
 import dev.magpie.server.result.publish.Results;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.TopKeys;
@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The top merchants and the percentiles of a range. */
-record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Question<Rollup> {
+record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Question {
   @Override
-  public CompletableFuture<Rollup> answer(
+  public CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     RangeMerger merger = new RangeMerger(context);
     LateTally late = new LateTally(span, context.layout().windowMs(), merchant -> false);
@@ -37,7 +37,8 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
                       (published, finished) ->
                           rollupOf(
                               context, root, missing, late, latencies.answer(root, published)));
-            });
+            })
+        .thenApply(rollup -> Answer.of(rollup, rollup.missing(), rollup.cutShort()));
   }
 
   /** A range of one window says what its result does, even if its summary was stored with less. */
@@ -46,11 +47,6 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
     return span.from() == span.to() && !root.hasAllRanks()
         ? walk.resultOf(span.from()).thenApply(WindowResult::regions)
         : CompletableFuture.completedFuture(List.of());
-  }
-
-  @Override
-  public Lacks lacksIn(Rollup answer) {
-    return new Lacks(answer.missing(), answer.cutShort());
   }
 
   private Rollup rollupOf(

@@ -11,6 +11,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.history.rollup.Rollups.Answer;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.KeyCount;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ import java.util.stream.IntStream;
  * their bounds are added up as for one merchant.
  */
 record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
-    implements Question<MerchantReport> {
+    implements Question {
   private static final int MAX_ROWS = 40_000;
 
   /** About what a row takes beside its name, in either format. */
@@ -37,7 +38,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
   static final long LEAST_ROOM_BYTES = 8 << 20;
 
   @Override
-  public CompletableFuture<MerchantReport> answer(
+  public CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, step, Hours.of(context));
@@ -50,27 +51,17 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
             top -> {
               checkBytes(top, pointsOf(grid), context.heap());
               Set<String> listed = top.stream().map(KeyCount::name).collect(Collectors.toSet());
-              Table table =
-                  new Table(
-                      layout,
-                      grid,
-                      top.stream().map(KeyCount::key).toList(),
-                      new LateTally(span, layout.windowMs(), listed::contains));
-              return walk.forEach(grid.parts(), table::add)
-                  .thenCompose(done -> later)
-                  .thenAccept(table.late::finish)
-                  .thenApply(done -> table.toReport(span));
+              LateTally late = new LateTally(span, layout.windowMs(), listed::contains);
+              Table table = new Table(layout, grid, top.stream().map(KeyCount::key).toList(), late);
+              return late.addAll(walk, grid, later, table::add)
+                  .thenApply(missing -> encode(table.toReport(span, missing)));
             });
   }
 
-  @Override
-  public Lacks lacksIn(MerchantReport answer) {
-    return new Lacks(answer.missing(), answer.cutShort());
-  }
-
-  @Override
-  public byte[] encode(MerchantReport answer) {
-    return asCsv ? answer.toCsv(MerchantReport::asText).getBytes(UTF_8) : Json.toBytes(answer);
+  private Answer encode(MerchantReport report) {
+    return new Answer(
+        asCsv ? report.toCsv(MerchantReport::asText).getBytes(UTF_8) : Json.toBytes(report),
+        new Lacks(report.missing(), report.cutShort()));
   }
 
   private long pointsOf(Grid grid) {
@@ -115,7 +106,6 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     private final List<byte[]> names;
     private final List<Column> columns = new ArrayList<>();
     private final Set<Long> sampledPoints = new HashSet<>();
-    private final List<RangeSummary.Gap> gaps = new ArrayList<>();
     private final LateTally late;
 
     Table(Layout layout, Grid grid, List<byte[]> names, LateTally late) {
@@ -125,10 +115,8 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
       this.names = names;
     }
 
-    void add(RangeSummary part) {
+    void add(RangeSummary part, LateTally.Part itsLate) {
       long point = grid.pointAt(part.from());
-      RangeSummary.extend(gaps, part.gaps());
-
       if (part.sampled() > 0) {
         sampledPoints.add(point);
       }
@@ -138,7 +126,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
                 part.from(), new long[names.size()], new long[names.size()], new ArrayList<>()));
       }
       Column column = columns.get(columns.size() - 1);
-      column.parts.add(late.add(part));
+      column.parts.add(itsLate);
       List<KeyCount> counts = part.countsOf(names, name -> layout.columnOf(name, 0, name.length));
       for (int i = 0; i < counts.size(); i++) {
         column.lowers[i] +=
@@ -147,9 +135,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
       }
     }
 
-    MerchantReport toReport(WindowRuns span) {
-
-      List<Rollup.Missing> missing = span.missing(gaps);
+    MerchantReport toReport(WindowRuns span, List<Rollup.Missing> missing) {
       List<RangeSummary.Run> cutShort = cutShort();
       List<MerchantReport.Point> points = new ArrayList<>();
       for (int i = 0; i < columns.size(); i++) {

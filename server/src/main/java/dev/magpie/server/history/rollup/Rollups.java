@@ -9,6 +9,7 @@ import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
@@ -58,6 +59,10 @@ public final class Rollups {
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */
   public record Answer(byte[] json, Lacks lacks) {
+    static Answer of(Object value, List<Missing> missing, List<Windows> cutShort) {
+      return new Answer(Json.toBytes(value), new Lacks(missing, cutShort));
+    }
+
     /** Lost windows may come back with a node that was given up. */
     private boolean isFinal() {
       return lacks.missing().stream().noneMatch(run -> run.reason().equals(Missing.LOST));
@@ -75,7 +80,7 @@ public final class Rollups {
    * @param isCurrent false if later ones than that may be published, unknown to this node
    * @param cutShort the range's windows that a restore has marked
    */
-  private record Posed(Question<?> question, long latest, boolean isCurrent, List<Run> cutShort) {}
+  private record Posed(Question question, long latest, boolean isCurrent, List<Run> cutShort) {}
 
   /** An answer stays good while new windows bring no late event of its range. */
   private record Known(Posed posed, Lookahead later, Answer answer) {
@@ -84,7 +89,7 @@ public final class Rollups {
     }
   }
 
-  private record Waiting(Question<?> question, Runnable start) {}
+  private record Waiting(Question question, Runnable start) {}
 
   private final Context context;
   private final Loop loop;
@@ -95,10 +100,10 @@ public final class Rollups {
   private final LargerNodes larger;
 
   // These belong to the loop.
-  private final Cache<Question<?>, Known> answers;
+  private final Cache<Question, Known> answers;
   private final Map<Posed, CompletableFuture<Answer>> open = new HashMap<>();
   private final Queue<Waiting> waiting = new ArrayDeque<>();
-  private final Set<Question<?>> running = new HashSet<>();
+  private final Set<Question> running = new HashSet<>();
 
   public Rollups(
       Context context,
@@ -291,7 +296,7 @@ public final class Rollups {
 
   private CompletableFuture<Answer> share(Asked asked, boolean isCurrent) {
     WindowRuns span = spanOf(asked.from(), asked.to());
-    Question<?> question = asked.about(span);
+    Question question = asked.about(span);
     boolean hasExpired = span.expiredFrom() == span.from() && span.keptFrom() == span.end();
     boolean looksAhead =
         asked.tellsOfLateEvents() && !hasExpired && span.publishedEnd() == span.end();
@@ -381,7 +386,7 @@ public final class Rollups {
    * still holds, or the heap is too small for both reads.
    */
   private CompletableFuture<Answer> answer(Posed posed, Supplier<ArchiveWalk> walks) {
-    Question<?> question = posed.question;
+    Question question = posed.question;
     Known known = answers.getIfPresent(question);
     CompletableFuture<Optional<Lookahead>> read = lookAhead(posed, walks.get());
     CompletableFuture<Lookahead> later =
@@ -389,12 +394,12 @@ public final class Rollups {
             found -> found.orElseGet(() -> Lookahead.unread(question.span())), loop);
     CompletableFuture<Answer> answer =
         known == null && archive.readsAtOnce() == Block.CHILDREN
-            ? encode(question, later, walks.get())
+            ? question.answer(context, walks.get(), later)
             : later.thenCompose(
                 found ->
                     known != null && known.later.equals(found)
                         ? completedFuture(known.answer)
-                        : encode(question, later, walks.get()));
+                        : question.answer(context, walks.get(), later));
     return answer.thenCombine(
         read,
         (made, found) -> {
@@ -403,13 +408,6 @@ public final class Rollups {
           }
           return made;
         });
-  }
-
-  private <A> CompletableFuture<Answer> encode(
-      Question<A> question, CompletableFuture<Lookahead> later, ArchiveWalk walk) {
-    return question
-        .answer(context, walk, later)
-        .thenApply(value -> new Answer(question.encode(value), question.lacksIn(value)));
   }
 
   private void finish(Posed posed) {

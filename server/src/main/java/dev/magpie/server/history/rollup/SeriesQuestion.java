@@ -1,12 +1,12 @@
 package dev.magpie.server.history.rollup;
 
-import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.history.rollup.Rollups.Answer;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
 record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies)
-    implements Question<Series> {
+    implements Question {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
 
@@ -27,76 +27,80 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
   private static final int MAX_COUNTS = 500_000;
 
   /** A point whose late events are known only once all later parts are read. */
-  private record Draft(Series.Point point, List<LateTally.Part> parts) {
-    Series.Point withLateEvents() {
+  private record Draft(
+      List<LateTally.Part> parts,
+      String status,
+      long events,
+      long redated,
+      long sampled,
+      long failed,
+      LatencyQuestion.Answer timed) {
+    Series.Point toPoint(Layout layout) {
+      long from = parts.get(0).run().from();
+      long to = parts.get(parts.size() - 1).run().to();
       return new Series.Point(
-          point.from(),
-          point.to(),
-          point.startMs(),
-          point.endMs(),
-          point.status(),
+          from,
+          to,
+          layout.startOf(from),
+          layout.endOf(to),
+          status,
           parts.stream().anyMatch(part -> !part.cutShort().isEmpty()),
-          point.events(),
-          point.redatedEvents(),
+          events,
+          redated,
           parts.stream().mapToLong(LateTally.Part::events).sum(),
-          point.sampledEvents(),
-          point.failedEvents(),
-          point.regions(),
-          point.allRegions());
+          sampled,
+          failed,
+          timed.regions(),
+          timed.all());
     }
   }
 
   @Override
-  public CompletableFuture<Series> answer(
+  public CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, leastStep, Hours.of(context));
     List<Draft> drafts = new ArrayList<>();
-    List<RangeSummary.Gap> gaps = new ArrayList<>();
     LateTally late = new LateTally(span, layout.windowMs(), merchant -> false);
     List<LateTally.Part> parts = new ArrayList<>();
     RangeMerger merger = new RangeMerger(context);
-    return walk.forEach(
-            grid.parts(),
-            part -> {
-              RangeSummary.extend(gaps, part.gaps());
-              parts.add(late.add(part));
+    return late.addAll(
+            walk,
+            grid,
+            later,
+            (part, itsLate) -> {
+              parts.add(itsLate);
               merger.add(part);
               long next = part.to() + 1;
               if (grid.pointAt(next) != grid.pointAt(part.to()) || next == span.keptEnd()) {
-                drafts.add(new Draft(pointOf(layout, merger.fold()), List.copyOf(parts)));
+                drafts.add(draftOf(merger.fold(), List.copyOf(parts)));
                 parts.clear();
               }
               if (regionsIn(drafts) > MAX_REGIONS) {
                 throw tooManyRegions();
               }
             })
-        .thenCompose(done -> later)
-        .thenAccept(late::finish)
-        .thenApply(
-            done -> {
-              List<Series.Point> points = drafts.stream().map(Draft::withLateEvents).toList();
-              List<Rollup.Missing> missing = span.missing(gaps);
-              return new Series(
-                  span.from(),
-                  span.to(),
-                  layout.startOf(span.from()),
-                  layout.endOf(span.to()),
-                  Rollup.statusOf(missing),
-                  span.windowsWithout(missing),
-                  missing,
-                  WindowRuns.windowsOf(late.cutShort()),
-                  late.events(),
-                  late.isExact(),
-                  grid.step(),
-                  points,
-                  regionEventsOf(points));
-            });
+        .thenApply(missing -> seriesOf(layout, grid, drafts, missing, late))
+        .thenApply(series -> Answer.of(series, series.missing(), series.cutShort()));
   }
 
-  @Override
-  public Lacks lacksIn(Series answer) {
-    return new Lacks(answer.missing(), answer.cutShort());
+  private Series seriesOf(
+      Layout layout, Grid grid, List<Draft> drafts, List<Rollup.Missing> missing, LateTally late) {
+    List<Series.Point> points = drafts.stream().map(draft -> draft.toPoint(layout)).toList();
+    return new Series(
+        span.from(),
+        span.to(),
+        layout.startOf(span.from()),
+        layout.endOf(span.to()),
+        Rollup.statusOf(missing),
+        span.windowsWithout(missing),
+        missing,
+        WindowRuns.windowsOf(late.cutShort()),
+        late.events(),
+        late.isExact(),
+        grid.step(),
+        points,
+        regionEventsOf(points));
   }
 
   private static Refusal tooManyRegions() {
@@ -122,24 +126,17 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
   }
 
   private static long regionsIn(List<Draft> drafts) {
-    return drafts.stream().mapToLong(draft -> draft.point.regions().size()).sum();
+    return drafts.stream().mapToLong(draft -> draft.timed.regions().size()).sum();
   }
 
-  private Series.Point pointOf(Layout layout, RangeSummary range) {
-    LatencyQuestion.Answer timed = latencies.answer(range, List.of());
-    return new Series.Point(
-        range.from(),
-        range.to(),
-        layout.startOf(range.from()),
-        layout.endOf(range.to()),
+  private Draft draftOf(RangeSummary range, List<LateTally.Part> parts) {
+    return new Draft(
+        parts,
         Rollup.statusOf(range.gaps()),
-        !range.cutShort().isEmpty(),
         range.events(),
         range.redated(),
-        0,
         range.sampled(),
         range.failures().total(),
-        timed.regions(),
-        timed.all());
+        latencies.answer(range, List.of()));
   }
 }

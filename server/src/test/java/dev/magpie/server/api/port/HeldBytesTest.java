@@ -57,13 +57,14 @@ class HeldBytesTest {
         channel,
         ended,
         new Gate(channel, ended, port, new Handshakes(channel.eventLoop())),
-        limits,
-        Quota.perToken(LIMIT),
-        Quota.perToken(LIMIT),
-        held,
-        new Turns(channel.eventLoop()),
-        new DirectWriter(),
-        new RefusalCounts());
+        new Connection.Shared(
+            limits,
+            Quota.perToken(LIMIT),
+            Quota.perToken(LIMIT),
+            new RefusalCounts(),
+            held,
+            new Turns(channel.eventLoop()),
+            new DirectWriter()));
   }
 
   private HeldBytes.Owner callerWith(String token) {
