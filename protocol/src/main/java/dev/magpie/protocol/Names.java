@@ -43,7 +43,7 @@ public final class Names {
   }
 
   /** By table 3-7 of the Unicode standard. The JDK's decoder would take ten times as long. */
-  private static boolean isUtf8(byte[] bytes, int offset, int length) {
+  public static boolean isUtf8(byte[] bytes, int offset, int length) {
     int end = offset + length;
     for (int at = offset; at < end; ) {
       int first = bytes[at++] & 0xFF;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.json.SourceFinder;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.ingest.credit.Claim;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.json.BatchJson;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.Quota;
 import dev.magpie.server.api.Quota.Caller;

@@ -7,6 +7,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.json.BatchJson;
 import dev.magpie.server.api.http.Problems;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -11,6 +11,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.json.BatchJson;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.json.BatchJson;
+import dev.magpie.protocol.json.PlainBatchJson;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

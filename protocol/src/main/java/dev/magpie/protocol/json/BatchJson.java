@@ -1,4 +1,4 @@
-package dev.magpie.server.api.routes;
+package dev.magpie.protocol.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,7 +25,7 @@ import java.nio.charset.CodingErrorAction;
 import java.util.List;
 
 /** Reads the body of {@code POST /v1/events}. It guesses nothing, and names the field at fault. */
-final class BatchJson {
+public final class BatchJson {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           // Keys are the caller's to choose, so they stay out of tables that outlive the request.
@@ -81,12 +81,13 @@ final class BatchJson {
   }
 
   /** Returns the batch, or throws a {@link Refusal}. */
-  static Batch parse(byte[] body) {
+  public static Batch parse(byte[] body) {
     Batch plain = PlainBatchJson.tryParse(body);
     return plain != null ? plain : parseAny(body);
   }
 
-  static Batch parseAny(byte[] body) {
+  /** The same without the quick way for plain bodies. */
+  public static Batch parseAny(byte[] body) {
     try {
       // Jackson's own decoder lets overlong forms through, and takes some input for UTF-16.
       return parse(body, UTF_8.newDecoder(), false);

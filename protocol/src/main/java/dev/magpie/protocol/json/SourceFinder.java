@@ -1,4 +1,4 @@
-package dev.magpie.server.api.routes;
+package dev.magpie.protocol.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * quotes and brackets. It checks nothing. But if the batch is valid, what it finds is the source
  * that {@link BatchJson} will read, wherever that stands and however it is spelt.
  */
-final class SourceFinder {
+public final class SourceFinder {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   /** With quotes, and with an escape for each byte. */
@@ -22,12 +22,12 @@ final class SourceFinder {
   private SourceFinder() {}
 
   /** Null if these bytes, which may be only the start of the body, do not show it. */
-  static @Nullable String find(byte[] json) {
+  public static @Nullable String find(byte[] json) {
     return find(json, "source");
   }
 
   /** Likewise for another of the batch's names. */
-  static @Nullable String find(byte[] json, String key) {
+  public static @Nullable String find(byte[] json, String key) {
     int depth = 0;
     boolean atValue = false;
     boolean atSource = false;

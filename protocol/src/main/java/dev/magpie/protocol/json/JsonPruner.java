@@ -1,8 +1,8 @@
-package dev.magpie.server.api.routes;
+package dev.magpie.protocol.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.base.Utf8;
+import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,7 +47,7 @@ final class JsonPruner {
 
   /** Throws a {@link Refusal} unless the body is one valid JSON value. */
   static byte[] prune(byte[] body) {
-    if (!Utf8.isWellFormed(body)) {
+    if (!Names.isUtf8(body, 0, body.length)) {
       throw BatchJson.notUtf8();
     }
     return new JsonPruner(body).readAll();

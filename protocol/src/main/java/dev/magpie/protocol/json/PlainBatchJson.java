@@ -1,8 +1,7 @@
-package dev.magpie.server.api.routes;
+package dev.magpie.protocol.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Utf8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * object or an array. It gives up on all else, so {@link BatchJson} alone decides what is refused.
  * See journal/decisions/ingest/ways-in-and-out.md.
  */
-final class PlainBatchJson {
+public final class PlainBatchJson {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MAX_DIGITS = 18;
   private static final int END = -1;
@@ -65,7 +64,7 @@ final class PlainBatchJson {
   }
 
   /** Null unless the body is plain and valid. */
-  static @Nullable Batch tryParse(byte[] body) {
+  public static @Nullable Batch tryParse(byte[] body) {
     try {
       return new PlainBatchJson(body).readBatch();
     } catch (Refusal notPlainOrInvalid) {
@@ -251,7 +250,7 @@ final class PlainBatchJson {
   }
 
   private void requireUtf8From(int start) {
-    require(Utf8.isWellFormed(json, start, at - 1 - start));
+    require(Names.isUtf8(json, start, at - 1 - start));
   }
 
   /** Compares with the closing quote, so that no name passes for a longer one. */
