@@ -9,7 +9,6 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.TextFiles;
 import dev.magpie.server.config.FirstMembers;
-import dev.magpie.server.config.HostList;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.contracts.cluster.FixedSettings;

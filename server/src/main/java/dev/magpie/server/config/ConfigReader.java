@@ -19,7 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The file's keys and their defaults. */
-final class ConfigReader {
+public final class ConfigReader {
   private static final String ENDPOINT_KEYS =
       "id host port peer_port storage_port metadata_port quorum_port election_port";
   private static final String SECURITY_KEYS = "ca certificate key tokens api_certificate api_key";
@@ -27,7 +27,7 @@ final class ConfigReader {
 
   private ConfigReader() {}
 
-  static NodeConfig read(TomlTable file, Path folder) {
+  public static NodeConfig read(TomlTable file, Path folder) {
     refuseExternalStores(file);
     file.only(
         ENDPOINT_KEYS
@@ -99,7 +99,7 @@ final class ConfigReader {
             : null);
   }
 
-  static void refuseExternalStores(TomlTable file) {
+  public static void refuseExternalStores(TomlTable file) {
     NodeConfig.require(
         !file.has("zookeeper"),
         "zookeeper is no longer supported. List voters in its place, and move the metadata of the"
@@ -158,7 +158,7 @@ final class ConfigReader {
         table.number("election_port", fallback.election() + shift));
   }
 
-  static ClusterSettings settings(TomlTable cluster) {
+  public static ClusterSettings settings(TomlTable cluster) {
     int shards = cluster.number("shards", 256);
     long windowMs = cluster.parsed("window", Durations::parseMs, 10_000L);
     Layout usual = Layout.of(windowMs, shards, Layout.defaultSpread(shards));

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A TOML table, under the variables that overrule its keys. Complaints name the one at fault. */
-final class TomlTable {
+public final class TomlTable {
   private final String prefix;
   private final JsonNode values;
   private final Environment environment;
@@ -24,7 +24,7 @@ final class TomlTable {
     this.values = values;
   }
 
-  static TomlTable parse(String toml) {
+  public static TomlTable parse(String toml) {
     return parse(toml, new Environment(Map.of()));
   }
 
@@ -33,7 +33,7 @@ final class TomlTable {
   }
 
   /** Refuses any key but these, which are separated by spaces. */
-  TomlTable only(String keys) {
+  public TomlTable only(String keys) {
     List<String> known = List.of(keys.split(" "));
     for (var property : values.properties()) {
       NodeConfig.require(
@@ -48,20 +48,20 @@ final class TomlTable {
   }
 
   /** A copy with only those of these keys that it has, and then with these values. */
-  TomlTable select(String keys, Map<String, ?> more) {
+  public TomlTable select(String keys, Map<String, ?> more) {
     ObjectNode copy = values.<ObjectNode>deepCopy().retain(keys.split(" "));
     more.forEach((key, value) -> copy.set(key, Json.MAPPER.valueToTree(value)));
     return new TomlTable(prefix, copy, environment);
   }
 
   /** A copy with these values in one of its tables. */
-  TomlTable with(String table, Map<String, Integer> more) {
+  public TomlTable with(String table, Map<String, Integer> more) {
     ObjectNode copy = values.deepCopy();
     more.forEach(copy.withObjectProperty(table)::put);
     return new TomlTable(prefix, copy, environment);
   }
 
-  boolean has(String key) {
+  public boolean has(String key) {
     return variable(key) != null || values.has(key);
   }
 
@@ -69,13 +69,13 @@ final class TomlTable {
     return Stream.of(keys.split(" ")).anyMatch(this::has);
   }
 
-  String text(String key) {
+  public String text(String key) {
     NodeConfig.require(has(key), prefix + key + " is missing");
     String variable = variable(key);
     return variable != null ? variable : value(key, JsonNode::isTextual, "text in quotes").asText();
   }
 
-  String text(String key, String fallback) {
+  public String text(String key, String fallback) {
     return has(key) ? text(key) : fallback;
   }
 
@@ -94,7 +94,7 @@ final class TomlTable {
     return all;
   }
 
-  int number(String key, int fallback) {
+  public int number(String key, int fallback) {
     return value(key, JsonNode::isInt, "a whole number").asInt(fallback);
   }
 
@@ -103,11 +103,11 @@ final class TomlTable {
     return text.equals(variable(key) != null ? variable(key) : values.path(key).textValue());
   }
 
-  boolean flag(String key) {
+  public boolean flag(String key) {
     return value(key, JsonNode::isBoolean, "true or false").asBoolean();
   }
 
-  <T> List<T> list(String key, Function<String, T> parser) {
+  public <T> List<T> list(String key, Function<String, T> parser) {
     List<T> items = new ArrayList<>();
     for (JsonNode item : value(key, JsonNode::isArray, "a list")) {
       items.add(convert(key, item.asText(), parser));
@@ -115,7 +115,7 @@ final class TomlTable {
     return items;
   }
 
-  TomlTable table(String key) {
+  public TomlTable table(String key) {
     // MAGPIE_CLUSTER is a likely name for the cluster's id, so no variable stands for a section.
     JsonNode table =
         prefix.isEmpty()
@@ -124,7 +124,7 @@ final class TomlTable {
     return new TomlTable(prefix + key + ".", table, environment);
   }
 
-  List<TomlTable> tables(String key) {
+  public List<TomlTable> tables(String key) {
     List<TomlTable> tables = new ArrayList<>();
     for (JsonNode item : value(key, JsonNode::isArray, "a list of tables")) {
       NodeConfig.require(item.isObject(), nameOf(key) + " must be a list of tables");

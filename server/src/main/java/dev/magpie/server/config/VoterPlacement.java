@@ -37,7 +37,7 @@ public final class VoterPlacement {
    * time. So five machines get four. An odd number is taken on three machines, or if only that
    * outlasts every zone.
    */
-  static <M> List<M> choose(List<M> machines, Function<M, String> zone) {
+  public static <M> List<M> choose(List<M> machines, Function<M, String> zone) {
     List<M> odd = choose(machines, countFor(machines.size()), zone);
     List<M> even = choose(machines, machines.size() == 5 ? 4 : odd.size() + 1, zone);
     Predicate<List<M>> outlastsZones =
@@ -64,7 +64,7 @@ public final class VoterPlacement {
   }
 
   /** Each zone without which the voters in these zones are no quorum. */
-  static List<String> indispensable(List<String> zones) {
+  public static List<String> indispensable(List<String> zones) {
     return zones.stream()
         .collect(groupingBy(zone -> zone, TreeMap::new, counting()))
         .entrySet()

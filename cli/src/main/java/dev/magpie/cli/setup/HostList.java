@@ -1,6 +1,13 @@
-package dev.magpie.server.config;
+package dev.magpie.cli.setup;
 
 import com.google.common.net.InetAddresses;
+import dev.magpie.server.config.ConfigReader;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
+import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.config.TomlTable;
+import dev.magpie.server.config.VoterPlacement;
 import dev.magpie.server.contracts.cluster.Copies;
 import dev.magpie.server.contracts.cluster.FixedSettings;
 import dev.magpie.server.contracts.cluster.Role;

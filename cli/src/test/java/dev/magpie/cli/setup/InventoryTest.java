@@ -1,9 +1,11 @@
-package dev.magpie.server.config;
+package dev.magpie.cli.setup;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,9 @@
-package dev.magpie.server.config;
+package dev.magpie.cli.setup;
 
 import com.google.common.math.IntMath;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.TomlTable;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
