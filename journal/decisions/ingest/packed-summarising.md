@@ -1,6 +1,6 @@
 # Summarising straight from the packed columns
 
-Status: in force. No: 108 in place of 137. Events are summarised from their packed columns, and floods skip the dictionary. A session takes 470 bytes.
+Status: partly overturned. No: 108 in place of 137. Events are summarised from their packed columns, and floods skip the dictionary. A session takes 470 bytes. Later: The log holds [what the client sent](log-what-came.md).
 
 This follows [dictionary.md](dictionary.md).
 
