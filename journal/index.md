@@ -9,7 +9,7 @@
 - [How the client leaves a node](decisions/clients/client-failover.md): partly overturned. After 600 ms without a receipt, and only once another has greeted. Later: It now also sends less under overload, and waits only 400 ms.
 - [A client affirms only what it has no evidence against](decisions/clients/honest-watermarks.md): in force. Each client holds its watermark back by the greatest lateness that it has recently seen, without a cap, and leaves a sequence number unused where it dropped events.
 - [Exactly once from Kafka](decisions/clients/kafka-bridge.md): in force. Commit a batch's name and offsets first; withdraw it before setting records aside.
-- [Clients for Python and Node](decisions/clients/python-and-node-clients.md): in force. Binary rows on one connection, dated by the cluster's time, with a session for each process.
+- [Clients for Python and Node](decisions/clients/python-and-node-clients.md): in force. Binary batches on one connection, dated by the cluster's time, with a session for each process. Later: They send form 6 in place of rows.
 - [The Java client as one jar](decisions/clients/shaded-client.md): in force. One shaded jar that needs only SLF4J, with a plain servlet filter.
 
 ## decisions/code
@@ -24,19 +24,22 @@
 ## decisions/failover
 
 - [Cold starts](decisions/failover/cold-starts.md): in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes.
-- [Where the time goes after a crash of all nodes](decisions/failover/crash-of-all.md): in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog.
+- [Where the time goes after a crash of all nodes](decisions/failover/crash-of-all.md): in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog. Later: senders wait until the groups serve.
 - [What a node may do when there are a thousand](decisions/failover/crowds.md): in force. Use trees worked out from the view, and pause longer as the cluster grows.
-- [Warming up a first takeover](decisions/failover/first-takeover.md): in force. Not yet. Nodes rehearse a fence and a replay; the voters' leader is still a cold heir.
+- [Warming up a first takeover](decisions/failover/first-takeover.md): partly overturned. Nodes still rehearse a fence. Following replaced the rehearsed replay, and the voters' leader is no longer the first heir.
+- [The first standby follows the log](decisions/failover/follow-by-default.md): in force. It follows its own copy all the time, and rests while a result is due.
 - [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
 - [Sharing by machine, and not outgrowing the groups](decisions/failover/placing-by-machine.md): in force. Share by machine. `setup` chooses the groups, and `status` warns.
+- [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goal of 0.6 s is met at 3 M events/s; those of 0.7 s at 12 M and 1 s at 20 M are not.
 - [The slowest machine set the limit](decisions/failover/slow-machines.md): partly overturned. The slowest set the limit, so busy machines get a handicap. Later: Handicaps are now planned all at once.
-- [When a standby replays](decisions/failover/standbys.md): partly overturned. At 0.3 s of silence, before it has the log. Later: One detector replaced the other rules.
+- [When a standby replays](decisions/failover/standbys.md): overturned. The first standby now follows the log. Before that it began at 0.3 s of silence, and One detector replaced the other rules.
+- [A restarted cluster serves its groups before it takes its senders](decisions/failover/start-gate.md): in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed.
 - [Who takes over, and when](decisions/failover/takeover.md): partly overturned. A standby, after 0.6 s of silence that a witness confirms. Later: It now replays before it claims, and the clock has new rules.
 - [Four trials before the redesign](decisions/failover/trials.md): in force. Save CPU first, and then make takeovers cheap. Raft costs more, and loses data to an old disk.
 - [A thousand nodes were slow because they woke so often](decisions/failover/wake-ups.md): in force. They woke too often. Beyond 128 members the beat is 50 ms.
 - [Placing groups by load](decisions/failover/weighted-placement.md): in force. By weights that one node writes, seldom.
-- [Where a takeover spends its time](decisions/failover/where-a-takeover-spends-its-time.md): in force. The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs.
+- [Where a takeover spends its time](decisions/failover/where-a-takeover-spends-its-time.md): in force. The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs. Later: the first standby follows.
 
 ## decisions/history
 
@@ -46,6 +49,7 @@
 - [A year of history](decisions/history/history.md): partly overturned. A log of UTC hours and four longer periods, which expires 370 days after the results. Later: An hour can now be stored again.
 - [Late events in ranges](decisions/history/late-events.md): in force. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time.
 - [Queries over the saved events](decisions/history/queries.md): in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index.
+- [A restore takes summaries that were made with other shards](decisions/history/restore-with-other-shards.md): in force.
 - [What the retention counts](decisions/history/retention.md): in force. Time served since a window was sealed and published, as stamped in the log.
 - [Rollups](decisions/history/rollup.md): partly overturned. Keep each window's root, and fold aligned blocks of 8. Later: Late events can change a range.
 
@@ -55,17 +59,20 @@
 - [Entries by columns](decisions/ingest/columns.md): partly overturned. An entry holds its events by field, and each merchant once. Later: Older data is now refused, and the columns are planes of bytes.
 - [What a batch costs, on both sides of the socket](decisions/ingest/cost-of-a-batch.md): in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often.
 - [Fewer bytes and fewer wake-ups](decisions/ingest/cost.md): partly overturned. Zstandard, a 20 ms beat, and sockets in rounds. Later: Entries are now by columns, on one slower beat.
-- [A dictionary for each run of entries, and columns from the clients](decisions/ingest/dictionary.md): in force. A bounded dictionary for each run of entries. Clients send columns, whose numbers the log takes as they are.
+- [A dictionary for each run of entries, and columns from the clients](decisions/ingest/dictionary.md): overturned. A bounded dictionary for each run of entries, and columns from the clients. Later: Clients encode against their group's list, and the log holds those bytes.
 - [How an event carries a flag](decisions/ingest/event-flags.md): in force. By a byte for each event, which a batch or an entry has only if one is set.
 - [Sharing a node fairly under overload](decisions/ingest/fair-shares.md): partly overturned. Whoever holds the most, by dynamic thresholds for tokens and sources. Later: Batches now wait for credit.
 - [Flow control by credit](decisions/ingest/flow-control.md): in force. Batches were refused and sent again. Now they wait in their sockets for credit, oldest window first.
+- [Form 6: an event is encoded once](decisions/ingest/form-6.md): in force. Clients send Rice codes and ranks in a list, in their own order, at 4.8 bytes an event. A node checks and decodes them in 8 ns.
 - [Bounding the heap, and results of any size](decisions/ingest/heap-shares.md): in force. Shares of the heap, a charge for each batch, leases for replays, and chunks.
 - [The key, and how many shards share a log](decisions/ingest/key-and-groups.md): partly overturned. The merchant salted by the source; 16 shards to a log. Later: A log for each node is hardly cheaper.
+- [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
+- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force.
 - [The budgets of a node](decisions/ingest/memory-budgets.md): in force. Most have a budget. The sum fits a small node since readers borrow from the groups.
 - [The server's cost for each event](decisions/ingest/one-pass.md): partly overturned. Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. Later: Entries now share a dictionary.
 - [When processors run short](decisions/ingest/overload.md): partly overturned. Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. Later: Overload no longer moves logs.
-- [Summarising straight from the packed columns](decisions/ingest/packed-summarising.md): in force. No: 108 in place of 137. Events are summarised from their packed columns, and floods skip the dictionary. A session takes 470 bytes.
+- [Summarising straight from the packed columns](decisions/ingest/packed-summarising.md): partly overturned. No: 108 in place of 137. Events are summarised from their packed columns, and floods skip the dictionary. A session takes 470 bytes. Later: The log holds what the client sent.
 - [A cluster with TLS that stayed saturated](decisions/ingest/reconnect-storm.md): in force. It shook hands with callers that had left. Now the newest goes first.
 - [Telling a retry from a new batch, at any age](decisions/ingest/retries.md): in force. Forgetting leaves a bound behind, and each batch has a digest.
 - [Bounding sessions in bytes, and sharing them among tokens](decisions/ingest/session-memory.md): in force. In bytes of heap. New sessions are refused, and existing ones remember less.
@@ -137,13 +144,15 @@
 ## decisions/summaries
 
 - [The counter table](decisions/summaries/counter-table.md): in force. Space-Saving with 6,144 entries, and small floor cells that absorb floods.
-- [One latency recorder for a group, filled from cells](decisions/summaries/gk-from-cells.md): in force. One recorder for a group and region, whose steps come from fine cells.
+- [One latency recorder for a group, filled from cells](decisions/summaries/gk-from-cells.md): in force. One recorder for a group and region, whose steps come from fine cells. Later: Most values are now only counted in cells.
 - [GK with the histogram, or the histogram alone](decisions/summaries/gk-or-histogram.md): in force. Yes; the histogram alone is a setting.
 - [The latency summary](decisions/summaries/latency-summary.md): in force. None alone: GK and a histogram, intersected.
-- [A second round of folding](decisions/summaries/second-round.md): partly overturned. Ask the shards again: first for bounds without names, then for a few names. Later: It must now end sooner.
+- [Counting a coded batch: pinned lists and blind cells, but no gate](decisions/summaries/pinned-and-blind.md): in force. Listed merchants are counted in an array, and most latencies in fine cells. Every other name goes to its shard's table.
+- [A second round of folding](decisions/summaries/second-round.md): partly overturned. Ask the shards again: first for bounds without names, then for a few names. Later: It must now end sooner, and also runs if a count is 1% wide.
 - [Which tree for which summary](decisions/summaries/shape-policy.md): partly overturned. `kary:16` for counts, a chain for latency. Later: A cluster gains far less from it.
 - [Spread 1, 16 or 256](decisions/summaries/spread.md): in force. 16: as cheap as 256, and tighter.
 - [A tree for each summary, on a running cluster](decisions/summaries/trees-on-a-cluster.md): in force. Little. Flat is as good, and the policy stays for its bound on memory.
+- [Views: one summary for labels, amounts and objectives](decisions/summaries/views.md): in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. The server does not use it yet.
 
 ## decisions/testing
 
@@ -166,11 +175,12 @@
 
 - [Changing the voters](decisions/voters/changing-voters.md): in force. Seats are fixed, and their holders change.
 - [Four and six voters](decisions/voters/even-voters.md): in force. Four and six can. That overturns the odd numbers of five-voters.
-- [A restored first voter waits for another machine](decisions/voters/first-voter-waits.md): in force. A single voter that starts again serves only once a storage node on another machine knows of no other voter, and one voter becomes three only once every storage member has noted it.
+- [A restored first voter waits for another machine](decisions/voters/first-voter-waits.md): in force. A single voter that starts again serves only once a storage node on another machine knows of no other voter, and one voter becomes three only once every storage member has noted it. Later: it also asks before each transaction.
 - [Five voters by default, and adding voters](decisions/voters/five-voters.md): partly overturned. Five on five machines. Seats are added while all are stopped, which overturns their fixed number. Later: Five machines get four.
 - [How soon the metadata store is back](decisions/voters/metadata-failover.md): in force. In about a second, after five waits were cut.
 - [Voters that return with an old disk](decisions/voters/old-disk-voters.md): in force. An election needs one more promise while a voter is unproven.
 - [What the voters cost an idle cluster](decisions/voters/quiet-voters.md): in force. Seven changes save a quarter of its wake-ups. The aim of 0.1 cores is missed.
+- [A single voter asks before each transaction](decisions/voters/single-voter-asks-before-each-write.md): in force. While two other machines have storage, a single voter proposes nothing until one of them has confirmed that it is still alone.
 - [Any node stops voters that were superseded](decisions/voters/superseded-voters.md): partly overturned. Any node that knows their successors. Later: A first voter waits for a storage node.
 - [All three copies with `copies = 3`, and four voters on five machines](decisions/voters/three-copies-and-four-voters.md): in force. With a spare machine, `copies = 3` takes all three copies for a receipt, and a new cluster of five machines gets four voters unless only five outlast every zone.
 - [What a voter does when its disk fails](decisions/voters/voter-disks.md): in force. It takes no more writes, starts again, and first puts its log on disk anew.
@@ -180,6 +190,7 @@
 - [One closing rule](decisions/windows/closing-rule.md): in force. By one rule of five sentences. No deadline of a result cuts it short.
 - [`cut_short` follows from recorded facts](decisions/windows/cut-short-from-facts.md): in force. A window is marked when senders with over 1% of the recent events have not affirmed it, and nothing estimates a sender's habits.
 - [The rule for late events](decisions/windows/late-events.md): partly overturned. Into the oldest open window, and its receipt says so. Later: The grace is no longer given again after a takeover.
+- [A small sender that surges while it is missing](decisions/windows/small-senders-that-surge.md): in force. The rule for `cut_short` stays, and the fault model states the runs that no rule tells apart. Nobody has tried to break those arguments yet.
 - [Waiting for OpenTelemetry's exporters](decisions/windows/waiting-for-exporters.md): in force. While the cluster takes spans, its grace is at least six seconds.
 - [When does a window close?](decisions/windows/watermarks.md): partly overturned. When its senders are done, but for 0.1% of its events; and late if Magpie held them up. Later: One rule replaced its holds. Later: The 0.1% is gone.
 
@@ -221,6 +232,7 @@
 - [Performance](measurements/version-0-2-on-real-machines.md): a measurement. Version 0.2 on real machines, healthy and under faults.
 - [Version 0.3 on real machines](measurements/version-0-3-on-real-machines.md): a measurement. Version 0.3 on real machines.
 - [What the simulation's seeds reach](measurements/what-the-seeds-reach.md): a measurement. The rarest in 280 seeds of 100,000.
+- [Where the time goes on forty machines](measurements/where-the-time-goes.md): a measurement.
 
 ## reviews
 
@@ -943,6 +955,7 @@
 ## bugs/0.6/results
 
 - [The dashboard misled about findings in a range, and after a second load](bugs/0.6/results/dashboard-misleads-on-findings.md)
+- [A merchant's history could pass `complete_only` with many late events](bugs/0.6/results/merchant-passes-with-late-events.md)
 
 ## bugs/0.6/spans
 
@@ -951,6 +964,7 @@
 - [A span that came over six minutes late was rejected](bugs/0.6/spans/late-span-rejected.md)
 - [Spans were doubtful without need, and some retries counted again](bugs/0.6/spans/needless-doubts.md)
 - [Nested spans in separate exports can count for the resource's merchant](bugs/0.6/spans/split-spans-wrong-merchant.md)
+- [In a half-upgraded cluster, a nested request had its inner span's latency](bugs/0.6/spans/upgrade-keeps-inner-span.md)
 - [After the upgrade, a part of a request that 0.5.0 had paired could count again with no sign](bugs/0.6/spans/upgrade-retry-counts-twice.md)
 
 ## bugs/0.6/storage
