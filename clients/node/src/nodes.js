@@ -14,6 +14,8 @@ export class Nodes {
   #generation = 0;
   /** @type {Map<string, number>} the earliest first */
   #shunnedUntilMs = new Map();
+  /** @type {Set<string>} those that failed again while they were shunned */
+  #relapsed = new Set();
   /** @type {string[]} */
   #preferred = [];
   current = "";
@@ -47,15 +49,21 @@ export class Nodes {
   }
 
   failed() {
+    this.#relapsed = new Set([...this.#relapsed, this.current].filter((node) => this.#isShunned(node)));
     this.#shunnedUntilMs = new Map([...this.#shunnedUntilMs].filter(([node]) => node !== this.current && this.#isShunned(node)));
     this.#shunnedUntilMs.set(this.current, nowMs() + SHUN_MS);
     this.#preferred = this.#preferred.filter((node) => node !== this.current);
   }
 
-  /** @param {string} url */
-  hinted(url) {
+  /**
+   * A receipt shows that others reach the node, so it was only slow, unless it has failed this client again.
+   * @param {string} url
+   * @param {boolean} byReceipt
+   */
+  hinted(url, byReceipt) {
     for (const node of this.#usable([url])) {
-      if (node !== this.current && !this.#isShunned(node)) this.#preferred = [node, this.current];
+      const forgiven = byReceipt && !this.#relapsed.has(node);
+      if (node !== this.current && (forgiven || !this.#isShunned(node))) this.#preferred = [node, this.current];
     }
   }
 

@@ -336,7 +336,7 @@ export class Sender {
   #take(answer) {
     if (answer.sequence === NO_SEQUENCE && answer.status !== 200) throw new Error(answer.detail);
     this.#heard();
-    if (answer.betterNode) this.#nodes.hinted(answer.betterNode);
+    if (answer.betterNode) this.#nodes.hinted(answer.betterNode, answer.status === 200);
     const batch = this.#outbox.sent.get(answer.sequence);
     if (!batch?.inFlight) return;
     if (answer.timeMs) this.#link?.clock.check(answer.timeMs, batch.sentAtMs, nowMs());

@@ -1,6 +1,6 @@
 # The slowest machine set the limit
 
-Status: partly overturned. The slowest set the limit, so busy machines get a handicap. Later: Handicaps are now [planned all at once](../ingest/overload.md).
+Status: overturned. The slowest set the limit, so busy machines got a handicap. Later: A node [gives logs away when it is late](late-owners.md).
 
 ## The problem
 

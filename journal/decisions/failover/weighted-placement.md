@@ -1,6 +1,6 @@
 # Placing groups by load
 
-Status: in force. By weights that one node writes, seldom.
+Status: overturned. By weights that one node wrote, seldom. Later: A node [gives logs away when it is late](late-owners.md), and there are no weights.
 
 ## The problem
 

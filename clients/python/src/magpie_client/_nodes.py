@@ -31,6 +31,7 @@ class Nodes:
         self._settings = settings
         self._known = settings.nodes
         self._shunned_until_ms: dict[Address, int] = {}
+        self._relapsed: set[Address] = set()
         self._preferred: list[Address] = []
         self.current = settings.nodes[0]
 
@@ -50,12 +51,15 @@ class Nodes:
 
     def failed(self) -> None:
         self._shunned_until_ms = {node: until for node, until in self._shunned_until_ms.items() if self._is_shunned(node)}
+        self._relapsed = (self._relapsed | {self.current}) & self._shunned_until_ms.keys()
         self._shunned_until_ms[self.current] = now_ms() + _SHUN_MS
         self._preferred = [node for node in self._preferred if node != self.current]
 
-    def hinted(self, url: str) -> None:
+    def hinted(self, url: str, *, by_receipt: bool) -> None:
+        """A receipt shows that others reach the node, so it was only slow, unless it has failed this client again."""
         for node in self._usable([url]):
-            if node != self.current and not self._is_shunned(node):
+            forgiven = by_receipt and node not in self._relapsed
+            if node != self.current and (forgiven or not self._is_shunned(node)):
                 self._preferred = [node, self.current]
 
     def reconnect(self) -> None:

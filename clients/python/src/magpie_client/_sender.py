@@ -325,7 +325,7 @@ class Sender:
             raise ConnectionError(answer.detail)
         self._heard_at_ms = now_ms()
         if answer.better_node:
-            self._nodes.hinted(answer.better_node)
+            self._nodes.hinted(answer.better_node, by_receipt=answer.status == 200)
         batch = self.outbox.sent.get(answer.sequence)
         if batch is None:
             return

@@ -299,6 +299,31 @@ class ClientRulesIT {
     }
   }
 
+  /** The owner leaves its first batch unanswered, and the other node's receipts go on naming it. */
+  @ParameterizedTest
+  @EnumSource
+  void anOwnerThatOthersReachIsReturnedToWithinSeconds(Language language) throws Exception {
+    try (StubNode second = new StubNode();
+        ClientProcess client = new ClientProcess(language, node.url())) {
+      second.serve(
+          () -> greeting("ours", 0, second.url()),
+          batch ->
+              new Reply.Saved(batch.id().sequence(), second.save(batch).receipt(), node.url()));
+      node.serve(
+          () -> greeting("ours", 0, second.url()),
+          batch -> second.received.isEmpty() ? null : node.save(batch));
+
+      for (int tries = 0; tries < 100 && node.saved().isEmpty(); tries++) {
+        client.record(events("eu"));
+        client.flush();
+        Thread.sleep(100);
+      }
+
+      assertThat(second.saved()).isNotEmpty();
+      assertThat(node.saved()).as("well before the half minute of a dead node").isNotEmpty();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void aFullBufferAndAnEarlyCloseAccountForEveryEvent(Language language) throws Exception {

@@ -1,0 +1,88 @@
+# Work follows capacity
+
+Status: in force. A node that finds itself late gives half of its logs to their standbys, and earns them back one window at a time.
+
+## The problem
+
+Every result waits for the slowest owner. A very slow machine misses heartbeats and is replaced within a second, but one that is a little too slow kept its logs.
+These are early measurements of 0.5.0, with five one-core nodes at 5 M events a second, one run each:
+
+| One owner is left | The next results, s | Its first log moved |
+|---|---|---|
+| 0.25 of its core, by a hog | 0.54, 0.55 | within 1.6 s, as a failure |
+| 0.5, by a hog | 1.6, 2.35, 0.49 | after 19.5 s |
+| 0.35, by a hog | 1.25, 1.72, 0.43 | after 18.8 s |
+| 0.35, by a quota | 8.0, 5.0, 6.4, 11.3, 7.6, 4.2, 3.9 | never |
+
+The publisher asked every ten seconds [how busy each machine was](slow-machines.md), wanted two such rounds, and the move then waited for the result that the machine delayed. Under the quota `/proc/stat` showed the slow machine as the idlest.
+[On forty machines](../../measurements/where-the-time-goes.md), two lost their processors only during the close, and made every result take 1.5 s.
+
+## The signal
+
+A first prototype had the publisher ask every 400 ms how long batches wait for their receipts, and act from 110 ms. It fired five times on healthy nodes.
+So [a patch](late-owners-signals.patch) printed the candidates ten times a second, on four one-core nodes at 1.2 to 3 M events a second, on a busy host.
+The first column is the worst of any node in the 20 s before the fault, over five runs. The others are the slow node's worst in the fault's first two seconds. Times are ms, over the last eight samples.
+
+| Candidate | Healthy | Saturated: a quota of 0.35 at up to 3 M/s, and of 0.2 at 1.5 | Slowed, but keeping up: a quota of 0.6, and of 0.35 at 1.5 M/s | Verdict |
+|---|--:|--:|--:|---|
+| A batch's wait for its receipt | 67 | 329, 469 | 47, 68 | It separates, but includes the other copies. Where a receipt needs every copy, all owners would look equally late. |
+| **Mean wait of a probe for the port's and the groups' threads** | 35 | 173, 172 | 20, 19 | Chosen. |
+| Its median | 15 | 98, 10 | 14, 15 | A full thread runs long tasks, so waits are either tiny or long. |
+| Its longest | 132 | 330, 727 | 43, 28 | One pause of the collector or one close is enough. |
+| The wait for a compute thread | 89 | 1, 3 | 0, 3 | It shows only folds and replays. |
+| How late the controller's timer is | 5 | 16, 74 | 39, 64 | It shows a quota, but not whether that matters. It is added to the probe. |
+| Requests that wait for credit | 0 | 17, 7 | 0, 0 | Sure, but only after half a second of backlog, and slow disks cause it too. |
+
+The probe also counts the round trip to the nearest partner, which covers a slow link. A slow disk moves nothing: the other copies make the quorum, and the next owner would write to the same disk.
+
+**Late parts are the second signal.** On the forty machines at 18 and 37.5 M/s, the median group of the two bad ones had its part after 0.78 to 1.45 s in six windows, against 0.21 to 0.35 s for the median machine.
+No other machine was more than 0.38 s behind that. So the margin is 400 ms and a factor of two. Whether their probes were slow was not measured.
+
+## Who decides
+
+| Option | Why not |
+|---|---|
+| The publisher asks all owners, as before | A round takes up to 2 s in a crowd, and the publisher may be the slow one. |
+| Standbys judge, by heartbeats | They would take logs by force, and each would need the owner's other partners' figures. |
+| A handicap that each node writes for itself | 0.5.0 would understand it. But it is relative, so a slow node would get its share of any dead machine's logs, and it outlives the process. |
+| **The owner compares itself with its partners, and announces a limit** | Chosen. One question in each 100 ms, at any size of cluster. Nothing is written while all is well. |
+
+The first half of the logs goes to their first standbys, which follow them, and not where the plan would have them. The plan evens out after the next result.
+Until an upgrade is finalized the limit is not announced, since 0.5.0 would come to another plan. The node is `UNREADY` and declines offers instead.
+
+[Weights](weighted-placement.md) went too. Hot groups that share a node now part only once they make it late.
+
+## What went wrong on the way
+
+Most of this showed in the simulation, where a node has a capacity in bytes of log.
+
+- **A threshold of 60 ms, with no probe counting for over 160,** fired on nodes that were two thirds full and on time. With 100 and 300 a full node is found as soon, since three long probes suffice.
+- **Doubling the limit after lateness** went straight back to the load that had been too much. Now it rises by one, and only a start doubles.
+- **Room was first a low mean wait.** A node then passed with one log and was late at the close with two, in 1.5 s. Now its mean and its longest probe must both be about its partners'.
+- **The plan gave back the very log that had been shed,** since both took the first in order. While any node has a limit, logs that have moved least now go first.
+- **Late parts alone** blamed a node whose senders have no watermarks: 534 ms against 5. Three slow probes must go with them. After a restart of all, two nodes of five still took each other's rough close for their own fault, so one close needs most partners against it.
+- **Overloaded partners have good moments,** and took logs in them. A partner now reports its mean of the window if that is worse.
+- **A flood on one group moved logs,** which two old scenarios forbid, rightly. A node whose load has just doubled, and is twice any partner's, waits.
+- **That load first counted retries.** A slow node gets every batch twice, so it took itself for flooded and kept its logs. Only logged events count.
+- **A partner's pause passed for a slow link,** in one random seed of 150. The link is now the shorter of two round trips.
+- **A gradual return after every takeover** kept logs that are slow to open moving for over a minute. It now follows only a start, or a loss with slow probes.
+
+## Trouble makes no extra traffic
+
+Each node had up to 10 MB of credit for a group and never under 512 KB, so 39 nodes that carry batches round a slow owner could hold 20 MB at least, against an inbox of 12.5.
+Both limits are now divided by half the number of nodes, except on the owner, if clients are led there. That makes 1 MB at least, and 20 MB at most before the first slow answer.
+By the whole number, five nodes would have needed two rounds for the backlog of a takeover. These figures are computed, and no run on forty machines has confirmed the gain.
+
+Keeping clients at a slow owner had been tried, and made no result earlier. So they still leave, but return sooner.
+The Java client forgives a node that gives a receipt after it was left, and forgets a failure once the node has worked for as long as it was shunned. Before, the shun doubled to 64 s.
+The Python and Node clients shunned for 30 s, and now follow a receipt's hint back at once, unless the node fails them again.
+
+## Results
+
+Four one-core nodes had 1.5 M events a second from 2,400 sources, on a busy host. With a quota of 0.35 the results came after 0.88, 0.43, 0.39, 0.47 and 0.37 s, and none was redated. That was one run, with the first threshold of 60 ms.
+
+## What is left
+
+- The plan does not know which logs are heavy. With very uneven groups, evening out can bring two hot ones together again, until that node is late.
+- A machine that stays slow is tried again after 12 s, and then ever more seldom. A hog does not show on a node without work, so a try costs two moves.
+- A node without logs measures itself only while a partner asks, and never announces a limit. So a slow idle node can be a first standby.
