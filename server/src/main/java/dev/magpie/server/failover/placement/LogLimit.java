@@ -93,6 +93,8 @@ public final class LogLimit {
   }
 
   /**
+   * Lowers or raises the limit, if that is due.
+   *
    * @param ready whether nothing else speaks against more logs
    * @param full whether its processors are
    * @param resultIsNew true for a moment after each result, when logs move by the plan
