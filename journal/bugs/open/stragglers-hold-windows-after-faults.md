@@ -27,4 +27,8 @@ That this is the whole difference is not proved. The exporter becomes punctual a
 The patch is not applied. The doubt now lasts a full minute, so an exporter that missed one window would not be waited for in a second fault within that minute, as in a rolling restart.
 Its backlog would be redated, which is worse than a late result. `SenderRosterTest.anExporterIsPunctualUntilItMissesAWindowAndAgainOnlyAfterATimelyOneWithoutFaults` demands today's behaviour, and fails with the patch.
 
+One case is fixed. An exporter that missed a window stayed punctual until the next seal, and could keep that very seal off, for five times the outage. `NestedSpanScenariosTest` failed so in 1 of 48 runs with salts, and twice without.
+Now the spans that such an exporter has passed stop counting at once, and none of those 48 runs fails. Its backlog still holds the window as far as it comes in order, but its retries no longer do.
+`StragglerScenariosTest.anExporterThatMissesAClosedWindowHoldsNoneWithSpansThatItHasPassed` fails without that. The 820 runs above were not repeated, so the bug stays open.
+
 A better fix would ask for a few seconds of timely windows. The roster would have to store that time.

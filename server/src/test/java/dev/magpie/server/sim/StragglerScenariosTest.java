@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An exporter has caught up with an outage, and then sends one more span of that time. */
+/** An exporter has caught up with an outage, and then sends more spans of that time. */
 class StragglerScenariosTest {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(new Layout(500, 1, 1, 1), "auto", "auto", 500, 8000, 600_000);
@@ -58,6 +58,37 @@ class StragglerScenariosTest {
 
     assertCompleteFor(world, 5000, PROMPT_MS);
     assertThat(span.isSaved()).isTrue();
+  }
+
+  @Test
+  void anExporterThatMissesAClosedWindowHoldsNoneWithSpansThatItHasPassed() {
+    sendSpansOfAnOutageAfterIt();
+    send(newSpan(0, new Event(dice.timeOfDayMs() - 10_000, "m", "eu", 1)));
+
+    dice.runFor(5000);
+
+    assertCompleteFor(world, 3000, PROMPT_MS);
+  }
+
+  /** As a Collector does, whose retries come behind its new exports. */
+  @Test
+  void oneThatHasMissedNoneDoesHoldThem() {
+    long window = sendSpansOfAnOutageAfterIt();
+
+    dice.runFor(8000);
+
+    assertThat(world.model.latest()).isLessThan(window);
+  }
+
+  /** Returns at the outage's end, and gives the window of those spans. They come for ever. */
+  private long sendSpansOfAnOutageAfterIt() {
+    dice.runFor(Math.floorMod(250 - dice.timeOfDayMs(), 500));
+    // It is of the oldest open window, so no seal comes first and ends the exporter's punctuality.
+    Event old = new Event(dice.timeOfDayMs() - 500, "m", "eu", 1);
+    world.hosts.get(0).groupsHang.lastFor(3000);
+    dice.runFor(3000);
+    dice.every(200, () -> send(newSpan(100 + spans.size(), old)));
+    return SETTINGS.layout().windowOf(old.timeMs());
   }
 
   /** Returns just before a window is due. */

@@ -14,6 +14,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.GroupLog;
+import dev.magpie.server.group.senders.SenderRoster;
 import dev.magpie.server.group.state.Admission;
 import dev.magpie.server.group.state.GroupState;
 import dev.magpie.server.group.state.SealedParts;
@@ -141,13 +142,15 @@ public final class WindowSealer {
   }
 
   /**
-   * Its windows have closed, and its exporter has sent later events. So it leads no backlog, and
-   * the like of it cannot belong to a window that began after the trouble.
+   * Its exporter has sent later events, so it leads no backlog. And its windows have closed, though
+   * the oldest open one began after the trouble; or its exporter has already missed a window.
    */
   private boolean isStraggler(Batch batch, OpenWindows open) {
-    return batch.latestMs() < layout.startOf(open.oldest())
-        && rule.beganAfterTrouble(open.oldest())
-        && state.senders().roster().hasPassed(batch.id().source(), batch.latestMs());
+    SenderRoster roster = state.senders().roster();
+    boolean isOfClosedWindows = batch.latestMs() < layout.startOf(open.oldest());
+    return roster.hasPassed(batch.id().source(), batch.latestMs())
+        && ((isOfClosedWindows && rule.beganAfterTrouble(open.oldest()))
+            || roster.hasBeenLate(batch.id().source()));
   }
 
   public void note(RefusalReports.Report report) {

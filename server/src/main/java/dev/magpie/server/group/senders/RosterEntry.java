@@ -44,7 +44,7 @@ final class RosterEntry {
   /** Whether it has kept up with its windows, and whether it has missed one since the last seal. */
   boolean punctual;
 
-  private boolean late;
+  boolean late;
 
   boolean affirms(long windowStartMs) {
     return !watermarks && doubtedUntilMs <= windowStartMs;

@@ -219,6 +219,12 @@ public final class SenderRoster {
     return entry != null && entry.punctual;
   }
 
+  /** Whether an exporter has missed a window since the last seal, and so ceases to be punctual. */
+  public boolean hasBeenLate(String source) {
+    RosterEntry entry = entries.get(keyOf(source));
+    return entry != null && entry.late;
+  }
+
   /** Whether an exporter has sent events of a later time. */
   public boolean hasPassed(String source, long eventMs) {
     RosterEntry entry = entries.get(keyOf(source));
