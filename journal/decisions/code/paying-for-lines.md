@@ -1,0 +1,45 @@
+# Paying for new lines
+
+Status: in force. The server is below its limit mostly because code moved to other modules. Little could be deleted without a change in behaviour.
+
+## The problem
+
+Form 6, lists, following standbys and the shedding of logs took the server to 84,844 lines. `ServerLayoutTest` allows 83,888, and [the aim](group-packages.md) was 80,888.
+The lines were to be paid for by deleting mechanisms and writing logic once, with no change for users.
+
+## What was done
+
+| Change | Deleted | Moved |
+|---|---|---|
+| Logic that is now written once, and members that only tests called | 167 | |
+| `BatchJson` and its three helpers, to `protocol.json` | | 890 |
+| `HostList` and `LayoutChoice`, which only `magpie setup` runs, to `cli.setup` | | 341 |
+
+A move deletes nothing, and these two have a price. The Java client's dependency `protocol` now holds a parser that only nodes use.
+`TomlTable` and `ConfigReader` became public, and so did two of the parser's methods, only for its tests. The parser's tests stay in the server, since their fuzzer also checks the answer to each refusal.
+
+These are now written once: the answer to a range's question, the walk that tallies late events, the read that may meet lost entries, a failure as a refusal,
+a body of one piece, what a loop's connections share, the copy of a configuration, and the edit of a token.
+
+## Where the search found nothing
+
+About a third of the server was read: `api`, `node`, `history`, `security`, `config`, `contracts`, `engine.net`, the metadata's client, and most of spans and retries.
+
+| Guess | What was found |
+|---|---|
+| Today's changes left dead code | A search of the class files found 25 members that no main code calls. Tests or Jackson use nearly all of them |
+| Much is repeated | Of 311 pairs of places with six lines alike, 301 are alike only in shape, such as constructors |
+| The limiters do one job | `Quota` and `Backlog` already share `FairShare`. The others refuse, queue, evict or recall, each by a rule of its own that tests hold |
+| `Turns`, `Handshakes` and `Ticker` can share their timer | By estimate, the shared class is as long as the three copies |
+| Libraries can replace `JsonPruner`, `SourceFinder` and `GzipMembers` | Each exists because the library's way costs too much on hostile input |
+| `EntryTally` repeats `EventSelection` | It uses it |
+| `Backend` only passes calls on | It is the seam at which the port's tests replace the cluster |
+| Following standbys make `ResultDeadline` and `Hedge` needless | Without the first, 11 of 26 scenarios of stalls fail. The second's scenario forbids a move |
+| Some code serves only releases before 0.5.0 | What is left opens their folders, or stops their nodes before an upgrade |
+
+Making records of classes that only hold their collaborators would save about 170 lines, by estimate. It was not done, since it removes no logic and exposes their fields.
+
+## What would reach the aim
+
+Only a change of promises: the end of 0.5.0 beside this release, a simpler rule for `cut_short`, or dropping BookKeeper's journal or `PlainBatchJson`.
+[The earlier entry](group-packages.md) has the sizes of three of these.
