@@ -1,6 +1,6 @@
 # What a batch costs, on both sides of the socket
 
-Status: in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often.
+Status: in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. Later: the client does [aim at the beat](aiming-at-the-beat.md).
 
 ## The problem
 
