@@ -31,7 +31,7 @@ One node had one core, and was warmed up for 35 s. Then 16,000 Java clients bega
 | Cores of the node | 0.99 | 0.55 |
 | Saved, of what was offered | 82% | all |
 | Events without a receipt, in seconds of load | 12, and growing | 2, which is half of the interval |
-| Events that were redated | most | 0.7% |
+| Events that were redated | half | 1.5% |
 
 It asked for 4 s within ten seconds, and had caught up after 40. Until then it was no better than the other: the small batches that clients have already cut must still be saved one by one.
 
@@ -50,6 +50,6 @@ In the second, the nodes' fixed costs and compilers take over half of the two co
 | `Credits.review`, which walks all waiting requests every 50 ms | 5 |
 | `HeldBatches.tick`, likewise | 4 |
 | `RefusalReports.tell`, which hashed every refused sender's name for every group | 2 |
-| Reading and answering batches | about 8 |
+| Reading and answering batches | about 9 |
 
 The last two of those walks now keep a sender's groups, which removes the hashing: 2% here, and more with 256 groups. That was not measured again. Walking all that waits is still there.

@@ -73,8 +73,10 @@ public final class Follower {
       if (followed != null && followed.writer() != mark.writer()) {
         last = CompletableFuture.completedFuture(null);
       }
+      // A log's last entry must be read from two copies, until the next one calls it durable.
+      boolean grows = followed != null && mark.end() > followed.end() && !isPartWanted();
       followed = mark;
-      last = extend(mark.end(), true).thenApply(this::grantWish);
+      last = extend(grows ? mark.end() - 1 : mark.end(), true).thenApply(this::grantWish);
     }
     return last;
   }
