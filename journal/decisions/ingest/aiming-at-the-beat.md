@@ -24,12 +24,15 @@ A longer beat helps the first and harms the second. Receipts must also come with
 
 ## What was built
 
-`Aim` needs no clock. A receipt has the cluster's time, which shows how long ago the beat was. Once poor receipts lead good ones by three, the client moves its regular batches to 15 ms before that moment.
-A receipt is poor if it took over 40 ms, or came from the flush between. If aiming does not help, as over a long link, the client tries earlier moments in turn, and so fares no worse than one that does not aim.
+`Aim` needs no clock. A receipt has the cluster's time, which shows how long ago the beat was. The client decides after every 16 receipts. If three quarters came within 40 ms and from the beat, it stays where it is.
+Otherwise it aims, provided that most had waited for nothing but a flush. If it was aiming already, it goes back to its own random moment.
 The phase only moves back, so no event waits longer than before. A fleet spreads over the five beats of its interval.
 
 Groups still look every 50 ms. One whose last entry had eight batches or more leaves out the flush between if at most one in 64 as many are waiting. Those few wait up to 100 ms for the next.
 Senders that do not aim, which are HTTP, Python, Node and 0.5.0's clients, keep both flushes at work and are served as before.
+
+**The first version never gave up.** After three poor receipts it aimed again, 10 ms earlier each time. On forty VMs receipts take over 40 ms however well a client aims. So by reasoning, every client of a process kept moving, in step with the others, and cut about 5% more batches.
+That run had busier senders, but also other faults, so this was not shown apart. The figures below are of that first version.
 
 ## Figures
 

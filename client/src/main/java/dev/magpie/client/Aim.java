@@ -4,22 +4,37 @@ import dev.magpie.protocol.Frames;
 
 /**
  * Finds the moment just ahead of the cluster's {@linkplain Frames#BEAT_MS beat}, from receipts. A
- * batch that leaves then waits least, and its receipt also carries TCP's acknowledgement of it.
- * Nothing relies on this for being right. See journal/decisions/ingest/aiming-at-the-beat.md.
+ * batch that leaves then waits least, and its receipt also carries TCP's acknowledgement of it. A
+ * fleet that aims comes in bursts, so a client that gains nothing goes back to a moment of its own.
+ * See journal/decisions/ingest/aiming-at-the-beat.md.
  */
 final class Aim {
   /** After so long, TCP acknowledges a batch in a packet of its own. */
   private static final long PROMPT_MS = 40;
 
   private static final long LEAD_MS = 15;
-  // A client that is far away, or slow, tries earlier moments.
-  private static final long LEAD_STEP_MS = 10;
-  private static final int LEADS = 5;
-  private static final int MISSES_TO_AIM_AGAIN = 3;
+  private static final long FLUSH_MS = Frames.BEAT_MS / 2;
 
-  private int misses = MISSES_TO_AIM_AGAIN - 1;
-  private int vainTries;
+  /** It decides after so many receipts, since each move costs part of a batch. */
+  private static final int ROUND = 16;
+
+  private static final int MOST = ROUND * 3 / 4;
+
+  private final long ownMomentMs;
   private long momentMs;
+  private boolean aims;
+  private int receipts;
+  // Of this round's receipts: those that need no better aim, and those that had waited for nothing
+  // but a flush.
+  private int prompt;
+  private int quick;
+
+  Aim(long ownMomentMs) {
+    this.ownMomentMs = ownMomentMs;
+    // So that a fleet does not decide all at once.
+    receipts = (int) (ownMomentMs % ROUND);
+    quick = receipts;
+  }
 
   /**
    * Returns whether the moment has changed.
@@ -29,18 +44,21 @@ final class Aim {
    */
   boolean learn(long nowMs, long clusterMs, long tookMs) {
     long sinceBeatMs = Math.floorMod(clusterMs, Frames.BEAT_MS);
-    if (tookMs <= PROMPT_MS && sinceBeatMs <= PROMPT_MS) {
-      misses = Math.max(0, misses - 1);
-      vainTries = 0;
+    long savingMs = PROMPT_MS - LEAD_MS;
+    prompt += tookMs <= PROMPT_MS && sinceBeatMs <= PROMPT_MS ? 1 : 0;
+    quick += tookMs <= FLUSH_MS + savingMs && sinceBeatMs % FLUSH_MS <= savingMs ? 1 : 0;
+    if (++receipts < ROUND) {
       return false;
     }
-    if (++misses < MISSES_TO_AIM_AGAIN) {
-      return false;
+    boolean moves = prompt < MOST && (aims || quick >= MOST);
+    receipts = 0;
+    prompt = 0;
+    quick = 0;
+    if (moves) {
+      aims = !aims;
+      momentMs = aims ? nowMs - sinceBeatMs - LEAD_MS : ownMomentMs;
     }
-    misses = 0;
-    momentMs = nowMs - sinceBeatMs - LEAD_MS - LEAD_STEP_MS * vainTries;
-    vainTries = (vainTries + 1) % LEADS;
-    return true;
+    return moves;
   }
 
   /** The last such moment up to this time, by the monotonic clock. */

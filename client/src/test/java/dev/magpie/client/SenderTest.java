@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The timing of batches, retries and moves, in simulated time. */
 class SenderTest {
@@ -248,9 +250,9 @@ class SenderTest {
       world.a.flushEveryMs = 50;
       for (long driftMs : new long[] {0, 37}) {
         world.host.clusterAheadMs += driftMs;
-        world.load(9000);
+        world.load(29_000);
         long arrivalMs = lastArrivalMs(world) + world.host.clusterAheadMs;
-        assertThat(Math.floorMod(-arrivalMs, 100)).as("ms before the beat").isBetween(0, 23);
+        assertThat(Math.floorMod(-arrivalMs, 100)).as("ms before the beat").isBetween(0, 24);
         world.load(1000);
       }
       byBeat[(int) (lastArrivalMs(world) % 500 / 100)]++;
@@ -262,20 +264,24 @@ class SenderTest {
     assertThat(IntStream.of(byBeat)).allMatch(clients -> clients > 20 && clients < 60);
   }
 
-  @Test
-  void aDistantClientDoesNotKeepMissingTheBeat() {
-    World world = new World(1, 500);
-    world.a.flushEveryMs = 50;
-    world.a.roundTripMs = 30;
-    world.load(120_000);
+  @ParameterizedTest
+  @CsvSource({"2, 35, 20", "30, 15, 50"})
+  void aFleetThatCannotGetPromptReceiptsStaysSpreadOutAndSendsHardlyMore(
+      long roundTripMs, long saveMs, int mostAtOneMoment) {
+    int[] byMoment = new int[10];
+    long batches = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      World world = new World(seed, 500);
+      world.a.flushEveryMs = 50;
+      world.a.roundTripMs = roundTripMs;
+      world.a.saveMs = saveMs;
+      world.load(59_000);
+      byMoment[(int) (lastArrivalMs(world) % 100 / 10)]++;
+      batches += world.host.stored.size();
+    }
 
-    assertThat(
-            world.host.stored.values().stream()
-                .mapToLong(s -> Math.floorMod(-s.atMs() - world.host.clusterAheadMs, 50))
-                .average()
-                .orElseThrow())
-        .as("the mean wait for a flush")
-        .isLessThan(30);
+    assertThat(IntStream.of(byMoment)).allMatch(clients -> clients < mostAtOneMoment);
+    assertThat(batches).isLessThan(100 * (118 + 6) * 102 / 100);
   }
 
   private static long lastArrivalMs(World world) {
