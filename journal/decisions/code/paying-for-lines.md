@@ -11,7 +11,7 @@ The lines were to be paid for by deleting mechanisms and writing logic once, wit
 
 | Change | Deleted | Moved |
 |---|---|---|
-| Logic that is now written once, and members that only tests called | 167 | |
+| Logic that is now written once, and members that only tests called | 191 | |
 | `BatchJson` and its three helpers, to `protocol.json` | | 890 |
 | `HostList` and `LayoutChoice`, which only `magpie setup` runs, to `cli.setup` | | 341 |
 
@@ -23,7 +23,7 @@ a body of one piece, what a loop's connections share, the copy of a configuratio
 
 ## Where the search found nothing
 
-About a third of the server was read: `api`, `node`, `history`, `security`, `config`, `contracts`, `engine.net`, the metadata's client, and most of spans and retries.
+About a third of the server was read: `api`, `node`, `history`, `security`, `config`, `contracts`, `engine.net`, the metadata's client, `result.publish`, and most of spans and retries.
 
 | Guess | What was found |
 |---|---|

@@ -134,7 +134,9 @@ class ListScenariosTest {
   @ParameterizedTest
   @MethodSource("stepsAndFaults")
   void aFaultAtAnyStepCostsNoEventAndListsComeBack(Step step, Fault fault) {
-    World world = new World(10L * step.compareTo(Step.SAMPLED) + fault.compareTo(Fault.CRASH));
+    World world =
+        new World(
+            10L * List.of(Step.values()).indexOf(step) + List.of(Fault.values()).indexOf(fault));
     List<ListedSender> first = world.addAudience("a");
     world.addAudience("b");
     liveUntil(step, world, first);

@@ -1,5 +1,6 @@
 package dev.magpie.server.contracts.log;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,6 +30,15 @@ public final class LostEntries extends RuntimeException {
             Loop.cause(failure) instanceof LostEntries lost
                 ? instead.apply(lost)
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /** To try again would not help, so a reader is told that what it wants has expired. */
+  public static <T> CompletableFuture<T> refuseIfLost(
+      CompletableFuture<T> read, Function<LostEntries, String> detail) {
+    return orIfLost(
+        read,
+        lost ->
+            CompletableFuture.failedFuture(new Refusal(Refusal.EXPIRED, null, detail.apply(lost))));
   }
 
   /** All entries from this one up to {@link #end} are lost. The one before it may be too. */

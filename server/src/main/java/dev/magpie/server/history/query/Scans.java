@@ -161,7 +161,7 @@ final class Scans {
                     ? line.during(loan -> scan(request, job, loan))
                     : failedFuture(Refusal.unavailable("nobody waited for the scan"))),
         job.outcome::complete,
-        failure -> job.outcome.completeExceptionally(refusalOf(failure)));
+        failure -> job.outcome.completeExceptionally(Retry.asRefusal(failure)));
     return job;
   }
 
@@ -171,7 +171,9 @@ final class Scans {
     String log = Context.groupLog(entries.group());
     return new LogScan(
             entries,
-            index -> loan.guard(context.logs().read(log, index, entries.end())),
+            index ->
+                LostEntries.refuseIfLost(
+                    loan.guard(context.logs().read(log, index, entries.end())), Retry::reasonOf),
             new EntryTally(
                 request.filter(),
                 context.layout(),
@@ -182,13 +184,6 @@ final class Scans {
             memory.newCharge(),
             () -> job.wanted)
         .run();
-  }
-
-  /** Lost entries are answered as a replay answers them, since to try again would not help. */
-  private static Refusal refusalOf(Throwable failure) {
-    return LostEntries.in(failure) == null
-        ? Retry.asRefusal(failure)
-        : new Refusal(Refusal.EXPIRED, null, Retry.reasonOf(failure));
   }
 
   private void dropIfLapsed(Scan request) {

@@ -66,7 +66,7 @@ public final class Replays {
         .thenApply(
             scan ->
                 new Reading(
-                    () -> scan.next(READ_BYTES).exceptionallyCompose(Replays::refuseIfLost),
+                    () -> LostEntries.refuseIfLost(scan.next(READ_BYTES), Retry::reasonOf),
                     filter.equals(EventFilter.ALL)
                         ? FilteredBatches.unfiltered()
                         : new FilteredBatches(filter, context.layout(), range, read)::of,
@@ -82,13 +82,6 @@ public final class Replays {
         : log.firstIndex()
             .thenCompose(index -> log.firstWholeWindow(index, end))
             .thenApply(kept -> Math.min(first, Math.max(kept, read.from())));
-  }
-
-  /** To try again would not help, so it is answered as a replay of events that have expired. */
-  private static <T> CompletableFuture<T> refuseIfLost(Throwable failure) {
-    LostEntries lost = LostEntries.in(failure);
-    return CompletableFuture.failedFuture(
-        lost == null ? failure : new Refusal(Refusal.EXPIRED, null, Retry.reasonOf(lost)));
   }
 
   private CompletableFuture<Long> sealedThrough(int group, long window) {

@@ -76,9 +76,8 @@ final class Confirmations {
   }
 
   private CompletableFuture<Latest> askPublisher() {
-    return context
-        .askOwner(Context.RESULTS_LOG, new Confirm(false), CONFIRM_TIMEOUT_MS)
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
+    return Retry.refusing(
+        context.askOwner(Context.RESULTS_LOG, new Confirm(false), CONFIRM_TIMEOUT_MS));
   }
 
   private CompletableFuture<Latest> confirmAsPublisher() {
@@ -92,9 +91,7 @@ final class Confirmations {
         .isCurrent(term.log(), term.epoch())
         .thenCombine(
             // The epoch is still current if this machine was resumed from a snapshot.
-            term.confirmEnd()
-                .exceptionallyCompose(
-                    failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure))),
+            Retry.refusing(term.confirmEnd()),
             (current, end) -> {
               if (!current) {
                 throw deposed;

@@ -54,16 +54,15 @@ final class LoggedBaseline {
     if (window < context.firstWindow()) {
       return completedFuture(Ref.NONE);
     }
-    return feed.entryOf(window)
-        .thenApply(entry -> ResultEntry.baselineIn(entry, window))
-        .thenCompose(
-            ref ->
-                ref.window == window ? completedFuture(ref) : bytesAsOf(ref.window, context, feed))
-        .exceptionallyCompose(
-            failure ->
-                LostEntries.in(failure) == null
-                    ? CompletableFuture.failedFuture(failure)
-                    : completedFuture(Ref.NONE));
+    return LostEntries.orIfLost(
+        feed.entryOf(window)
+            .thenApply(entry -> ResultEntry.baselineIn(entry, window))
+            .thenCompose(
+                ref ->
+                    ref.window == window
+                        ? completedFuture(ref)
+                        : bytesAsOf(ref.window, context, feed)),
+        lost -> completedFuture(Ref.NONE));
   }
 
   /** For one window after another, each before its {@link #refFor}. */

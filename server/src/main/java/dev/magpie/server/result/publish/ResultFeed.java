@@ -247,15 +247,9 @@ public final class ResultFeed {
   CompletableFuture<ResultEntry.Head> headOf(long window) {
     return window < context.firstWindow()
         ? CompletableFuture.completedFuture(new ResultEntry.Head(Stamp.NONE, nothingExpired()))
-        : entryOf(window)
-            .thenApply(entry -> ResultEntry.headIn(entry, window))
-            .exceptionallyCompose(
-                failure -> {
-                  LostEntries lost = LostEntries.in(failure);
-                  return lost == null
-                      ? CompletableFuture.failedFuture(failure)
-                      : headBefore(context.firstWindow() + lost.from());
-                });
+        : LostEntries.orIfLost(
+            entryOf(window).thenApply(entry -> ResultEntry.headIn(entry, window)),
+            lost -> headBefore(context.firstWindow() + lost.from()));
   }
 
   private CompletableFuture<ResultEntry.Head> headBefore(long window) {

@@ -1,6 +1,5 @@
 package dev.magpie.server.result.publish;
 
-import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -69,28 +68,17 @@ final class StoredResults {
     long end = Math.min(to, latest.getAsLong()) + 1;
     boolean inReach = context.logs().isWithinReach(Context.RESULTS_LOG, from - first, end - first);
     Throttle line = inReach ? reads : doubtfulReads;
-    return line.run(
-        () ->
-            Retry.within(
-                ResultFeed.PATIENCE_MS,
-                loop,
-                () ->
-                    context
-                        .logs()
-                        .read(Context.RESULTS_LOG, from - first, end - first)
-                        .thenCompose(entries -> resultsOf(entries, from))
-                        .exceptionallyCompose(failure -> refuseIfLost(failure, from))));
+    return line.run(() -> Retry.within(ResultFeed.PATIENCE_MS, loop, () -> tryToRead(from, end)));
   }
 
-  /** To try again would not help, so it is answered as one that has expired. */
-  private static <T> CompletableFuture<T> refuseIfLost(Throwable failure, long window) {
-    return CompletableFuture.failedFuture(
-        LostEntries.in(failure) == null
-            ? failure
-            : new Refusal(
-                Refusal.EXPIRED,
-                null,
-                "window " + window + " may have been published, but its result is lost"));
+  private CompletableFuture<List<byte[]>> tryToRead(long from, long end) {
+    long first = context.firstWindow();
+    return LostEntries.refuseIfLost(
+        context
+            .logs()
+            .read(Context.RESULTS_LOG, from - first, end - first)
+            .thenCompose(entries -> resultsOf(entries, from)),
+        lost -> "window " + from + " may have been published, but its result is lost");
   }
 
   /** A result from the overflow log is large, and so is given alone. */
