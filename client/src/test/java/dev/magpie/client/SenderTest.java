@@ -1048,16 +1048,25 @@ class SenderTest {
 
   @Test
   void aSilentNodeIsLeftSoonerWhileAResultWaits() {
-    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS / 2, 500)).contains("a");
-    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS - 50, 500)).get().isNotEqualTo("a");
+    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS / 2, 15)).contains("a");
+    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS - 50, 15)).get().isNotEqualTo("a");
   }
 
-  private static Optional<String> nodeAfterSilence(long intoWindowMs, long silenceMs) {
+  @Test
+  void butNotIfItsReceiptsHaveLatelyBeenSlow() {
+    assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS - 50, 250)).contains("a");
+  }
+
+  private static Optional<String> nodeAfterSilence(long intoWindowMs, long earlierSaveMs) {
     World world = new World();
+    world.load(2 * SimulatedHost.WINDOW_MS);
+    world.a.saveMs = earlierSaveMs;
+    world.load(1000);
+    world.a.saveMs = 15;
     world.load(1000);
     world.load(Math.floorMod(intoWindowMs - world.host.wallClockMs(), SimulatedHost.WINDOW_MS));
     world.a.state = State.PAUSED;
-    world.load(silenceMs);
+    world.load(500);
     return world.sender.node();
   }
 

@@ -44,7 +44,11 @@ final class BinaryCaller implements AutoCloseable {
     out.flush();
     List<Reply> replies = new ArrayList<>();
     while (replies.size() < batches.size()) {
-      replies.add(read());
+      Reply reply = read();
+      // A node may greet again, as when another would take the source's group over.
+      if (!(reply instanceof Reply.Greeting)) {
+        replies.add(reply);
+      }
     }
     return replies;
   }

@@ -389,6 +389,14 @@ class FailoverRulesTest {
             "&& !contended",
             ""),
         new Rule(
+            "nor with an owner that has lately been slow",
+            "Takeover.anOwnerThatPaused",
+            DETECTOR,
+            "peerOf(owner).slowReplies.worstMs < settings.heartbeatMs()",
+            "true"),
+        new Rule(
+            "nor in a large cluster", "Takeover.norIsAnyOfADozen", DETECTOR, "<= 2 * PANEL", "> 0"),
+        new Rule(
             "a request for parts does not wait for an owner that has been replaced",
             "Takeover.anHeirThatHears",
             "result/fold/NodeFold",

@@ -55,6 +55,33 @@ class TakeoverScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  void anOwnerThatPausedInTheLastCloseIsNotHurried() {
+    Host owner = world.ownerOf(GROUP);
+    long claims = world.metadata.claims();
+    runUntilIntoWindow(world, 1000);
+    for (long offsetMs = 0; offsetMs < 100; offsetMs += 25) {
+      // The first is in mid-window, and each excuses the next.
+      owner.paused.lastFor(250);
+      world.scheduler.runFor(1000);
+      runUntilIntoWindow(world, offsetMs);
+    }
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(1)
+  void norIsAnyOfADozen() {
+    Simulation large = settled(1, Plan.onOwnMachines(12, WINDOW_MS));
+    long claims = large.metadata.claims();
+    for (int group = 0; group < 4; group++) {
+      large.scheduler.runFor(WINDOW_MS + 5000);
+      runUntilIntoWindow(large, 25L * group);
+      large.ownerOf(Context.groupLog(group)).paused.lastFor(250);
+    }
+    large.scheduler.runFor(1000);
+    assertThat(large.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
   void aPauseAsLongMovesNothingInMidWindow() {
     long claims = world.metadata.claims();
     for (Host host : world.hosts) {

@@ -313,12 +313,21 @@ final class FailureDetector {
     }
     boolean isMissed = panelAnsweredMs >= peerOf(owner).heardMs + settings.timeoutMs() / 2;
     long timeoutMs =
-        resultIsDue && isMissed && !contended
+        resultIsDue && isMissed && isQuick(owner) && !contended
             ? settings.hurriedTimeoutMs(context.layout().windowMs())
             : settings.timeoutMs();
     long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : timeoutMs;
     long delayMs = Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
     return Math.max(leastMs, MARGIN * Math.max(delayMs, usualReplyMs(owner)));
+  }
+
+  /**
+   * Whether so short a silence would be out of the ordinary. Among many machines some owner pauses
+   * in most closes, and a standby sees too few of them to learn that.
+   */
+  private boolean isQuick(Member owner) {
+    return peerOf(owner).slowReplies.worstMs < settings.heartbeatMs()
+        && context.directory().view().members().size() <= 2 * PANEL;
   }
 
   private long crowdedDelayMs() {

@@ -192,11 +192,12 @@ final class Standby {
 
   /**
    * Following must not compete with a result, so it rests while one is due. To begin takes a replay
-   * of the window so far, which is left to the next window if this one is far gone.
+   * of the window so far, which is left to the next window if this one is far gone. The same goes
+   * for catching up after a very late result.
    */
   private boolean follows() {
     double progress = duties.nextWindowProgress();
-    following = mayFollow && isFirst() && (following || progress < 0.5);
+    following = mayFollow && isFirst() && (progress < 0.5 || (following && progress < 1.7));
     return following && progress < 1;
   }
 }

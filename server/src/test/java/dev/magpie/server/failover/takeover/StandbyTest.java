@@ -120,6 +120,12 @@ class StandbyTest {
         .containsExactly(false, false, false, true, true, true, false, true);
   }
 
+  @Test
+  void aWindowIsLeftOutIfTheLastResultHasTakenMostOfIt() {
+    assertThat(DoubleStream.of(0.1, 0.2, 1.8, 0.8, 1.1, 0.1).mapToObj(this::followsAt))
+        .endsWith(true, false, false, false, true);
+  }
+
   /** Only the first standby follows an owner that is well. */
   private boolean isFirstAfterMovingTo(int place) {
     tick();
