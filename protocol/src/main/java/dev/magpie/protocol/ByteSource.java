@@ -98,7 +98,7 @@ public final class ByteSource {
   int count(int most) {
     int count = count();
     if (count > most) {
-      throw malformed("a column is too large");
+      throw tooLarge(count, most);
     }
     return count;
   }
@@ -107,9 +107,15 @@ public final class ByteSource {
   int atMost(int most) {
     long value = unsigned();
     if (value < 0 || value > most) {
-      throw malformed("a column is too large");
+      throw tooLarge(value, most);
     }
     return (int) value;
+  }
+
+  private Refusal tooLarge(long value, int most) {
+    return malformed(
+        "the number that ends at offset %s is too large: %s, where at most %s may be"
+            .formatted(position - 1, Long.toUnsignedString(value), most));
   }
 
   public String text() {

@@ -1,6 +1,7 @@
 package dev.magpie.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,6 +73,16 @@ class SpecificationTest {
 
     assertIsExample(builder.toCoded(ID, 1, 1020, 1010, LIST, LIST.progress()), "five events");
     assertThat(Batch.parse(exampleAfter("five events")).withList(LIST).events()).isEqualTo(events);
+  }
+
+  @Test
+  void aRefusalSaysWhereANumberIsTooLarge() throws IOException {
+    byte[] payload = exampleAfter("five events");
+    int options = 31;
+    payload[options] = 9;
+
+    assertThatThrownBy(() -> Batch.parse(payload))
+        .hasMessageEndingWith("ends at offset 31 is too large: 9, where at most 7 may be");
   }
 
   @Test
