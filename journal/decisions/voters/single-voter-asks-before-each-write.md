@@ -29,7 +29,7 @@ Only the last was built.
 | Notice the jump of the wall clock | The guest's clock may be resumed too. |
 | Take any report that arrives after the request | It may have been in a socket's buffer when the snapshot was taken. |
 | Hold the proposal until a node answers | ZooKeeper's pings queue behind it, so sessions would time out while the voter claimed to serve. |
-| Ask also on two machines | The metadata would stop whenever the other machine is away. |
+| Ask also on two machines | The metadata would stop whenever the other machine is away. Receipts stop then anyway, so [a review](../../reviews/review-of-form-6-and-late-owners.md#the-single-voter) calls this merely costly, and it is a known issue. |
 | **Ask before each proposal** | Chosen. |
 
 ## What remains

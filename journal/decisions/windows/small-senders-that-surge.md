@@ -1,6 +1,6 @@
 # A small sender that surges while it is missing
 
-Status: in force. The rule for `cut_short` stays, and the fault model states the runs that no rule tells apart. Nobody has tried to break those arguments yet.
+Status: in force for the rule, which stays. [A review](../../reviews/review-of-form-6-and-late-owners.md#the-argument-about-senders) found three of the four cases merely costly, and they are known issues now.
 
 ## The problem
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which results say that they closed without their events, and which do not. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -306,6 +308,41 @@ class CutShortScenariosTest {
     assertThat(results(2 * WINDOW_MS))
         .noneMatch(WindowResult::cutShort)
         .anyMatch(result -> result.redatedEvents() > 40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without watermarks it affirms each window, whatever came late for the last",
+      withExceptions = AssertionError.class)
+  void aSenderWithoutWatermarksThatStaysLateMarksWindows() {
+    Source late = new Source(world, "late", "s", 0);
+    late.retryWithin(200);
+    world.scheduler.every(
+        100, () -> late.send(List.of(new Event(late.clockMs() - 3000, "m", "eu", 1))));
+    world.scheduler.runFor(3 * WINDOW_MS);
+
+    List<WindowResult> results = results(2 * WINDOW_MS);
+
+    checkState(results.stream().filter(result -> result.redatedEvents() > 10).count() == 2);
+    assertThat(results).allMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A missing number counts only in a session with watermarks",
+      withExceptions = AssertionError.class)
+  void aMissingBatchOfASenderWithoutWatermarksMarksItsWindow() {
+    Source source = new Source(world, "api", "s", 0);
+    source.retryWithin(200);
+    world.scheduler.every(500, () -> source.send(5, 20));
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(5000);
+    source.dropFor(2000);
+
+    List<WindowResult> results = results(WINDOW_MS);
+
+    checkState(results.size() == 1 && results.get(0).events() < 90);
+    assertThat(results).allMatch(WindowResult::cutShort);
   }
 
   /** Until its events come, a false watermark looks like a true one. */

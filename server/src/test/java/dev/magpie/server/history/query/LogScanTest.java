@@ -8,9 +8,13 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.group.entry.Entries;
+import dev.magpie.server.group.entry.LiveList;
+import dev.magpie.server.group.entry.LiveLists;
 import dev.magpie.server.history.replay.WindowEntries;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.QuerySummary;
@@ -24,18 +28,20 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scans of a log with far more merchants than a summary keeps, in many runs of the dictionary. */
+/** Scans of a log with far more merchants than a summary keeps, against many lists of names. */
 class LogScanTest {
   private static final Layout LAYOUT = Layout.of(1000, 1, 1);
   private static final FoldSettings SETTINGS = FoldSettings.of(1, 1);
   private static final int WINDOWS = 6;
-  private static final int ENTRIES_PER_WINDOW = 5;
+  private static final int BATCHES_PER_WINDOW = 5;
+  private static final int ENTRIES_PER_WINDOW = BATCHES_PER_WINDOW + 2;
   private static final List<byte[]> LOG = new ArrayList<>();
   private static final List<Event> EVENTS = new ArrayList<>();
 
@@ -44,13 +50,26 @@ class LogScanTest {
   @BeforeAll
   static void writeLog() {
     Random random = new Random(1);
-    for (int index = 0; index < WINDOWS * ENTRIES_PER_WINDOW; index++) {
-      long window = index / ENTRIES_PER_WINDOW;
+    LiveLists lists = LiveLists.NONE;
+    for (int index = 0; index < WINDOWS * BATCHES_PER_WINDOW; index++) {
+      long window = index / BATCHES_PER_WINDOW;
+      OpenWindows open = new OpenWindows(window, window);
+      if (index % BATCHES_PER_WINDOW % 3 == 0) {
+        lists = listFrom(index);
+        LOG.add(Entries.stating(open, lists).toBytes());
+      }
       List<Event> events = Stream.generate(() -> eventIn(window, random)).limit(5000).toList();
       EVENTS.addAll(events);
       Batch batch = Batch.of(new BatchId("api", "s", index), events);
-      LOG.add(Entries.of(new OpenWindows(window, window), List.of(batch)).toBytes());
+      LOG.add(Entries.of(Version.FORMAT, open, List.of(batch), lists).toBytes());
     }
+  }
+
+  /** Each such list gives the merchants other ranks, and leaves other busy ones out. */
+  private static LiveLists listFrom(int first) {
+    List<String> names = IntStream.range(first, first + 1000).mapToObj(i -> "m" + i).toList();
+    NameList list = NameList.of(1 + first, List.of("r1", "r2"), names, List.of());
+    return new LiveLists(List.of(new LiveList("", list)));
   }
 
   private static Event eventIn(long window, Random random) {
@@ -88,7 +107,7 @@ class LogScanTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"m1", "m11", "m900", "m"})
-  void aMerchantIsFoundInEveryRunOfTheDictionary(String merchant) {
+  void aMerchantIsFoundWhetherItIsListedOrSpelt(String merchant) {
     EventFilter filter = new EventFilter(null, merchant, null, null, null);
 
     Scans.Part part = scan(0, filter, Long.MAX_VALUE, () -> true).join();
