@@ -109,7 +109,7 @@ public final class Admission {
     }
     for (Claim claim : claims) {
       claim.recorder().expect(batch, claim.growth(), claim.newRegions());
-      shares.add(batch, open, claim.recorder(), claim.newRegions(), memory.allowance());
+      shares.add(batch, open, claim.recorder(), claim.newRegions(), held, memory.allowance());
     }
     return true;
   }

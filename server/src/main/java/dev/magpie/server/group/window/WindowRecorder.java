@@ -108,9 +108,8 @@ public final class WindowRecorder {
   }
 
   /**
-   * An estimate of what the batch's events really add, from one of so many equal runs of them. The
-   * events after that run are not even decoded. It serves only to tell which senders fill the
-   * group.
+   * An estimate of what the batch's events really add, from one of so many equal runs of them. It
+   * serves only to tell which senders fill the group.
    */
   long likelyBytes(Batch batch, OpenWindows open, int run, int runs) {
     RowCounts row = rowAt(layout.rowStartOf(batch.id().source()));

@@ -32,7 +32,9 @@ public final class WindowShares {
   /** Each costs a search of a table that has left the cache. */
   private static final int MOST_EVENTS_OF_A_LOOK = 16;
 
-  /** One look at a batch stands for at most an event for each so many bytes of the allowance. */
+  /**
+   * In a full group, a look stands for at most an event for each so many bytes of its allowance.
+   */
   private static final int BYTES_PER_SAMPLED_EVENT = 64 << 10;
 
   private final SplittableRandom dice = new SplittableRandom(0);
@@ -73,9 +75,12 @@ public final class WindowShares {
       OpenWindows assignment,
       WindowRecorder recorder,
       int newRegions,
+      long held,
       long allowance) {
     long bytes = (long) WindowCharge.REGION_BYTES * newRegions;
-    long batchStep = 1 + allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
+    // A look decodes the whole batch, and the shares matter only from half of the allowance on.
+    long rarity = held < allowance / 4 ? 4 : 1;
+    long batchStep = 1 + rarity * allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
     if (dice.nextLong(batchStep) == 0) {
       int runs = Math.max(RUNS, batch.size() / MOST_EVENTS_OF_A_LOOK);
       bytes += batchStep * recorder.likelyBytes(batch, assignment, dice.nextInt(runs), runs);
