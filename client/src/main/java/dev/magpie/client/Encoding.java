@@ -4,10 +4,11 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ListPiece;
+import dev.magpie.protocol.ListProgress;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Refusal;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the next batch is written: in the form that the last greeting offered, and against as much of
@@ -21,6 +22,9 @@ final class Encoding {
   private static final int OFFERS_TO_IGNORE = 32;
 
   private boolean coded;
+  private ListProgress held = ListProgress.NONE;
+  private @Nullable SharedList shared;
+  // Of the pieces that are held, those that are in use.
   private NameList list = NameList.NONE;
   private long retiredId = NameList.NO_ID;
   private int offersToIgnore;
@@ -39,24 +43,35 @@ final class Encoding {
       offersToIgnore--;
       return;
     }
-    NameList prefix = id == list.id() ? list : NameList.NONE;
-    List<ListPiece> further = new ArrayList<>();
-    for (ListPiece piece : pieces) {
-      if (piece.listId() == id && piece.index() == prefix.pieceCount() + further.size()) {
-        further.add(piece);
-      }
-    }
     try {
-      list = further.isEmpty() ? list : SharedLists.extend(prefix, further);
+      for (ListPiece piece : pieces) {
+        if (piece.index() == (piece.listId() == held.listId() ? held.pieces() : 0)) {
+          add(piece);
+        }
+      }
     } catch (Refusal malformed) {
       retire(id);
     }
   }
 
+  /** If it throws, nothing has changed. */
+  private void add(ListPiece piece) {
+    SharedList longer =
+        (shared == null || piece.index() == 0 ? SharedList.of(piece.listId()) : shared).with(piece);
+    ListProgress progress = new ListProgress(piece.listId(), piece.index() + 1);
+    list = longer.usableWith(progress.pieces());
+    shared = longer;
+    held = progress;
+  }
+
   void retire(long id) {
     retiredId = id;
     offersToIgnore = OFFERS_TO_IGNORE;
-    list = id == list.id() ? NameList.NONE : list;
+    if (id == held.listId()) {
+      list = NameList.NONE;
+      shared = null;
+      held = ListProgress.NONE;
+    }
   }
 
   /** A batch without events uses none, so that it cannot be refused for it. */
@@ -66,7 +81,7 @@ final class Encoding {
 
   byte[] encode(BatchBuilder events, BatchId id, long settledBelow, long stampMs, long markMs) {
     return coded
-        ? events.toCoded(id, settledBelow, stampMs, markMs, listFor(events), list.progress())
+        ? events.toCoded(id, settledBelow, stampMs, markMs, listFor(events), held)
         : events.toColumns(id, settledBelow, stampMs, markMs);
   }
 }

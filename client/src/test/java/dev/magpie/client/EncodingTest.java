@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
 class EncodingTest {
   private static final int MERCHANTS = 3000;
 
+  // A list is shared for as long as some client has it.
+  private final List<Encoding> clients = new ArrayList<>();
+
   private static NameList list(long id, int firstMerchant) {
     List<String> names =
         IntStream.range(firstMerchant, MERCHANTS).mapToObj(EncodingTest::merchant).toList();
@@ -228,8 +231,9 @@ class EncodingTest {
     assertThat(IntStream.of(byPhase)).allMatch(clients -> clients >= 4);
   }
 
-  private static NameList listAfter(ListPiece... pieces) {
+  private NameList listAfter(ListPiece... pieces) {
     Encoding encoding = new Encoding();
+    clients.add(encoding);
     encoding.learnForm(Batch.CODED_FORM);
     for (ListPiece piece : pieces) {
       encoding.take(List.of(piece));
@@ -243,11 +247,15 @@ class EncodingTest {
   void clientsShareOnlyWhatEachWasGiven() {
     NameList given = list(11, 0);
     NameList namesake = list(11, 1);
-    NameList first = listAfter(given.piece(0), given.piece(1));
+    NameList first = listAfter(given.piece(0), given.piece(1), given.piece(2));
 
-    assertThat(listAfter(given.piece(0), given.piece(1))).isSameAs(first);
-    assertThat(listAfter(given.piece(0)).pieceCount()).isOne();
+    assertThat(first).isEqualTo(given);
+    assertThat(listAfter(given.piece(0), given.piece(1), given.piece(2))).isSameAs(first);
+    assertThat(listAfter(given.piece(0), given.piece(1)).pieceCount()).isOne();
     assertThat(listAfter(namesake.piece(0), given.piece(1)).merchant(0)).isEqualTo(merchant(1));
+    assertThat(listAfter(given.piece(0), namesake.piece(1), given.piece(2)).piece(1))
+        .isEqualTo(namesake.piece(1));
+    assertThat(clients).hasSize(5);
   }
 
   @Test
