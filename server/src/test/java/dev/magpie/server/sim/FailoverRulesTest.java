@@ -466,7 +466,7 @@ class FailoverRulesTest {
             "a late owner gives logs away at once",
             "LateOwner.aLatePublisher",
             LIMIT,
-            "lateness.isLate()",
+            "lateness.isLate(resultIsNew)",
             "false"),
         new Rule(
             "a late publisher gives up the results first",
@@ -504,13 +504,13 @@ class FailoverRulesTest {
             "late parts are lateness too",
             "LateOwner.aMachineThatIsSlowOnly",
             LATENESS,
-            "heldMs >= 3 * LATE_MS",
+            "heldMs >= LATE_PARTS_MS * 3 / 4",
             "false"),
         new Rule(
             "late parts count only beside slow probes",
             "LateOwner.partsThatAreLate",
             LATENESS,
-            "heldMs >= 3 * LATE_MS",
+            "heldMs >= LATE_PARTS_MS * 3 / 4",
             "true"),
         new Rule(
             "the voters' leader owns no logs",

@@ -166,7 +166,7 @@ class LateOwnerScenariosTest {
       }
     }
     assertOnTime(world, 4);
-    assertThat(world.logsServedBy(slow)).isZero();
+    assertThat(world.logsServedBy(slow)).isLessThanOrEqualTo(1);
     world.await("it has its share again", 60_000, world::isBalanced);
   }
 
@@ -210,8 +210,8 @@ class LateOwnerScenariosTest {
     // A log takes 21% of a slow machine.
     world.hosts.forEach(host -> host.groupBytesPerMs = slow.contains(host) ? 13 : 39);
     assertCompleteFor(world, 26_000, FRESH_MS);
-    assertThat(slow).allMatch(host -> world.logsServedBy(host) <= 4);
-    assertThatNoOwnerIsLateFor(world, 40_000, PROMPT_MS);
+    assertThat(slow).allMatch(host -> world.logsServedBy(host) <= 3);
+    assertThatNoOwnerIsLateFor(world, 40_000, PROMPT_MS, 1);
   }
 
   /** A log takes a fifth of each machine, and then 30% of a slow one and 10% of a fast one. */
@@ -226,7 +226,7 @@ class LateOwnerScenariosTest {
     world.hosts.forEach(host -> host.groupBytesPerMs = host.index < 2 ? 9 : 28);
     assertCompleteFor(world, 100_000, FRESH_MS);
     assertThat(world.hosts.subList(0, 2)).allMatch(host -> world.logsServedBy(host) <= 2);
-    assertThatNoOwnerIsLateFor(world, 60_000, PROMPT_MS);
+    assertThatNoOwnerIsLateFor(world, 60_000, PROMPT_MS, 0);
   }
 
   @RepeatedTest(2)
@@ -240,7 +240,7 @@ class LateOwnerScenariosTest {
             .boxed()
             .toList();
     Fleet fleet = new Fleet(world);
-    for (int sender = 0; sender < 24; sender++) {
+    for (int sender = 0; sender < 32; sender++) {
       fleet.addTo(hot.get(sender % 2), 8);
     }
     assertCompleteFor(world, 60_000, FRESH_MS);
@@ -248,8 +248,43 @@ class LateOwnerScenariosTest {
         .hasSize(2);
 
     List<Host> owners = hot.stream().map(group -> world.ownerOf(Context.groupLog(group))).toList();
-    assertThatNoOwnerIsLateFor(world, 60_000, FRESH_MS);
+    assertThatNoOwnerIsLateFor(world, 60_000, FRESH_MS, 1);
     assertThat(hot).map(group -> world.ownerOf(Context.groupLog(group))).isEqualTo(owners);
+  }
+
+  /**
+   * As on busy virtual machines: at each close a quarter of them stutter for over a second, and a
+   * log costs its heir as much. Two machines stutter all the time.
+   */
+  @RepeatedTest(1)
+  void amongFortyRoughMachinesOnlyTheSlowOnesGiveLogsUp() {
+    Simulation world = new Simulation(new Scheduler(14, line -> {}), planOf(40, 160));
+    load(world, 1, 100);
+    world.hosts.forEach(host -> host.groupBytesPerMs = 0);
+    List<Host> slow = List.of(world.hosts.get(7), world.hosts.get(23));
+    long claims = world.metadata.claims();
+    int[] logs = world.hosts.stream().mapToInt(world::logsServedBy).toArray();
+    for (long ms = 0; ms < 4 * WINDOW_MS; ms += 100) {
+      boolean closes = world.scheduler.timeOfDayMs() % WINDOW_MS < 100;
+      for (Host host : world.hosts) {
+        int now = world.logsServedBy(host);
+        boolean isRough = now > logs[host.index] || (closes && world.scheduler.chance(0.25));
+        if (isRough || (slow.contains(host) && now > 0 && ms % 1200 == 0)) {
+          stutter(world, host, slow.contains(host) ? 6 : 8, slow.contains(host) ? 200 : 150);
+        }
+        logs[host.index] = now;
+        assertThat(now).as("two beyond the mean").isLessThanOrEqualTo(6);
+      }
+      world.scheduler.runFor(100);
+    }
+    assertThat(slow).allMatch(host -> world.logsServedBy(host) <= 1);
+    assertThat(world.metadata.claims() - claims).as("moves").isLessThanOrEqualTo(30);
+  }
+
+  private static void stutter(Simulation world, Host host, int stalls, long stallMs) {
+    for (int stall = 0; stall < stalls; stall++) {
+      world.scheduler.after(stall * stallMs, () -> host.groupsHang.lastFor(stallMs - 2));
+    }
   }
 
   /** They are neighbours, so each has the other two for partners. */
@@ -321,10 +356,14 @@ class LateOwnerScenariosTest {
         .isBetween(owners, 2 * owners + (40 << 14));
   }
 
-  private static void assertThatNoOwnerIsLateFor(Simulation world, long ms, long resultsMs) {
+  /** A node that has shown room may earn a log back, so a few moves may be allowed. */
+  private static void assertThatNoOwnerIsLateFor(
+      Simulation world, long ms, long resultsMs, int moves) {
+    long claims = world.metadata.claims();
     long offers = world.scheduler.reached().getOrDefault(Rare.LATE_OWNER, 0L);
     assertCompleteFor(world, ms, resultsMs);
     assertThat(world.scheduler.reached().getOrDefault(Rare.LATE_OWNER, 0L)).isEqualTo(offers);
+    assertThat(world.metadata.claims()).isLessThanOrEqualTo(claims + moves);
   }
 
   private static void assertStandsByForNothing(Simulation world, Host host) {
@@ -367,14 +406,18 @@ class LateOwnerScenariosTest {
 
   /** Gives each group as much as the next, and returns in the middle of a window. */
   private static void load(Simulation world) {
+    load(world, 4, 8);
+  }
+
+  private static void load(Simulation world, int sendersOfAGroup, long gapMs) {
     Seeds.silenceNodes();
     world.readers.asksForReplays = false;
     world.hosts.forEach(world::start);
     world.demandRecovery();
     int groups = world.plan.layout().groups();
     Fleet fleet = new Fleet(world);
-    for (int sender = 0; sender < 4 * groups; sender++) {
-      fleet.addTo(sender % groups, 8);
+    for (int sender = 0; sender < sendersOfAGroup * groups; sender++) {
+      fleet.addTo(sender % groups, gapMs);
     }
     long bytesPerMs = BYTES_PER_MS * 5 * groups / 16 / world.hosts.size();
     world.hosts.forEach(host -> host.groupBytesPerMs = bytesPerMs);

@@ -55,13 +55,16 @@ public final class Lateness {
   private record Heard(Report report, long askedMs, long tripMs, long linkMs) {}
 
   /** The wait is the mean of so many probes. One begins at each tick, unless the last goes on. */
-  private static final int PROBES = 8;
+  private static final int PROBES = 12;
 
-  /** No probe counts for more, so a stall or two is not lateness. Stalls are for the standbys. */
-  private static final long MOST_MS = 300;
+  /** No probe counts for more, so a few stalls are not lateness. Stalls are for the standbys. */
+  private static final long MOST_MS = 400;
 
-  /** A node with such a wait is full, or nearly so. */
-  private static final long LATE_MS = 100;
+  /** With such a wait a node has been full for a second and a half. */
+  private static final long LATE_MS = 125;
+
+  /** In this part of a window, a busy machine is full from the close and may yet be on time. */
+  private static final double CLOSE = 0.25;
 
   /** A healthy node that is half full has a longer probe only once or twice at a window's close. */
   private static final long SHORT_MS = 30;
@@ -174,7 +177,7 @@ public final class Lateness {
             (long) recentRate,
             willing && waitMs < SHORT_MS);
     if (nowMs - Math.max(busyMs, askedMs) > FRESH_MS) {
-      forget();
+      restartAt(0);
     } else if (!probing) {
       probe();
     }
@@ -207,7 +210,7 @@ public final class Lateness {
           followWindow();
           if (window == closing && made.add(group) && partsMs < 0 && 2L * made.size() >= groups) {
             partsMs = Math.max(0, afterMs);
-            heldPartsUp = heldMs >= 3 * LATE_MS && !hasOwnSurge();
+            heldPartsUp = heldMs >= LATE_PARTS_MS * 3 / 4 && !hasOwnSurge();
           }
         });
   }
@@ -222,9 +225,11 @@ public final class Lateness {
   private void noteProbe(long threadsMs) {
     probing = false;
     long ms = threadsMs + heard.values().stream().mapToLong(Heard::linkMs).min().orElse(0);
-    probes[(int) (probeCount++ % PROBES)] = Math.min(MOST_MS, ms);
+    long sinceEndMs = context.timeMs() - context.layout().endOf(closing);
+    boolean atTheClose = sinceEndMs < CLOSE * context.layout().windowMs();
+    probes[(int) (probeCount++ % PROBES)] = Math.min(MOST_MS, ms) / (atTheClose ? 2 : 1);
     sinceResult.accept(ms);
-    heldMs += ms < SHORT_MS ? 0 : Math.min(ms, LATE_MS);
+    heldMs += ms < SHORT_MS ? 0 : Math.min(ms, LATE_PARTS_MS / 4);
     longSinceMs = waitMs() < LATE_MS ? Long.MAX_VALUE : Math.min(longSinceMs, loop.nowMs());
   }
 
@@ -254,9 +259,13 @@ public final class Lateness {
     return LongStream.of(probes).sum() + underWayMs >= 2 * MOST_MS;
   }
 
-  /** Begins afresh, as when what was measured was the work of other logs. */
-  void forget() {
-    Arrays.fill(probes, 0);
+  /** What was measured was the work of more logs. But less evidence will do the next time. */
+  void noteRelief() {
+    restartAt(LATE_MS * 2 / 3);
+  }
+
+  private void restartAt(long waitMs) {
+    Arrays.fill(probes, waitMs);
     longSinceMs = Long.MAX_VALUE;
     heldMs = 0;
     heldPartsUp = false;
@@ -266,7 +275,11 @@ public final class Lateness {
    * Whether half of its partners are prompt beside it: two at least, unless it has only one. So
    * nodes that are all equally overloaded move nothing.
    */
-  boolean isLate() {
+  boolean isLate(boolean resultIsNew) {
+    // Its other parts may still be on their way, and a move would throw them away.
+    if (waitMs() < LATE_MS && !resultIsNew) {
+      return false;
+    }
     long prompt = partners.stream().filter(this::isPrompt).count();
     // One late close is less evidence than a wait that lasts, and needs more than half.
     int half = (partners.size() + (waitMs() < LATE_MS ? 2 : 1)) / 2;

@@ -5,6 +5,7 @@ import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,8 @@ public final class LogLimit {
    */
   private static final int MAX_DOUBLINGS = 6;
 
+  private static final int NODES_FOR_ONE_LIMIT = 8;
+
   /** The time that standbys get to take the logs, before the node is judged again. */
   private static final long HAND_OVER_MS = 3000;
 
@@ -47,6 +50,7 @@ public final class LogLimit {
   private boolean wasLate;
   private boolean raisedSinceCut;
   private long cutMs = Long.MIN_VALUE / 2;
+  private long gainedMs;
   private long troubledMs;
   private long judgedMs;
 
@@ -103,10 +107,12 @@ public final class LogLimit {
     lateness.tick(most != null, ready && !full && most == null);
     if (!surplus.isEmpty()) {
       surplus.keySet().removeIf(log -> !owned.contains(log) || loop.nowMs() - cutMs > HAND_OVER_MS);
-      lateness.forget();
-    } else if (lateness.isLate()) {
+      lateness.noteRelief();
+    } else if (lateness.isLate(resultIsNew)) {
       troubledMs = loop.nowMs();
-      cut();
+      if (mayCut()) {
+        cut();
+      }
     } else if (loop.nowMs() - troubledMs > firstPauseMs) {
       inherited.clear();
     }
@@ -121,13 +127,37 @@ public final class LogLimit {
 
   public void follow(Placement now) {
     placement = now;
+    int before = owned.size();
     owned = logs.stream().filter(log -> isSelf(now.view().ownerOf(log))).toList();
+    gainedMs = owned.size() > before ? loop.nowMs() : gainedMs;
     int groups = owned.size() - (owned.contains(Context.RESULTS_LOG) ? 1 : 0);
     lateness.setPlace(now.partnersOf(context.self()), groups);
   }
 
   private boolean isSelf(@Nullable Member node) {
     return node != null && node.id().equals(context.self());
+  }
+
+  /**
+   * A move costs its heir seconds of work, so one could lead to the next. Hence a node is not late
+   * just after it has gained logs, and only a few nodes have a limit at a time.
+   */
+  private boolean mayCut() {
+    List<Member> nodes = placement.candidates();
+    long limited = nodes.stream().filter(node -> node.mostLogs() != null).count();
+    return most != null
+        || (loop.nowMs() - gainedMs > firstPauseMs
+            && limited < Math.max(2, 1 + (nodes.size() - 1) / NODES_FOR_ONE_LIMIT));
+  }
+
+  /** An heir may have one log beyond its share, or what it would have if two nodes had none. */
+  private boolean hasRoom(Member heir) {
+    long has =
+        placement.view().owners().values().stream()
+            .filter(log -> log.owner().equals(heir.id()))
+            .count();
+    int mostOfAny = Math.max(share() + 1, shareAmong(placement.candidates().size() - 2));
+    return has + Collections.frequency(surplus.values(), heir) < mostOfAny;
   }
 
   /**
@@ -144,6 +174,7 @@ public final class LogLimit {
       if (2 * surplus.size() < owned.size()) {
         placement.standbysOf(log).stream()
             .filter(lateness::wouldTake)
+            .filter(this::hasRoom)
             .findFirst()
             .ifPresent(taker -> surplus.put(log, taker));
       }
@@ -197,6 +228,10 @@ public final class LogLimit {
   }
 
   private int share() {
-    return 1 + (logs.size() - 1) / Math.max(1, placement.candidates().size());
+    return shareAmong(placement.candidates().size());
+  }
+
+  private int shareAmong(int nodes) {
+    return 1 + (logs.size() - 1) / Math.max(1, nodes);
   }
 }
