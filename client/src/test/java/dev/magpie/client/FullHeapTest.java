@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.ListPiece;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
@@ -24,14 +26,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Fails each allocation of a real client in turn, in the application's thread and in its own. */
 @Tag("slow")
 class FullHeapTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 12})
-  void theAccountsStayTrueAndSendingGoesOn(int failuresInARow) throws Exception {
+  @CsvSource({"1, 5", "12, 5", "1, 6"})
+  void theAccountsStayTrueAndSendingGoesOn(int failuresInARow, int form) throws Exception {
     ClassLoader loader =
         new RewritingLoader(
             name -> name.startsWith("dev.magpie.") && !name.contains("FailingHeap"),
@@ -43,13 +45,13 @@ class FullHeapTest {
     FailingHeap counting = new FailingHeap(0, 0);
     ExecutorService threads = Executors.newFixedThreadPool(24);
     try {
-      threads.submit(scenario(loader, counting)).get();
+      threads.submit(scenario(loader, counting, form)).get();
       assertThat(counting.allocations()).isGreaterThan(500);
       // A class whose initializer runs out of memory is unusable for good.
       assertThat(FailingHeap.INITIALIZED).as("classes that build() left uninitialized").isEmpty();
       List<Future<?>> runs = new ArrayList<>();
       for (int first = 0; first < counting.allocations(); first++) {
-        runs.add(threads.submit(scenario(loader, new FailingHeap(first, failuresInARow))));
+        runs.add(threads.submit(scenario(loader, new FailingHeap(first, failuresInARow), form)));
       }
       for (int first = 0; first < runs.size(); first++) {
         assertThat(runs.get(first)).as("allocation %s", first).succeedsWithin(3, MINUTES);
@@ -59,23 +61,29 @@ class FullHeapTest {
     }
   }
 
-  private static Callable<?> scenario(ClassLoader loader, FailingHeap heap) throws Exception {
+  private static Callable<?> scenario(ClassLoader loader, FailingHeap heap, int form)
+      throws Exception {
     return (Callable<?>)
         loader
             .loadClass(Scenario.class.getName())
-            .getConstructor(FailingHeap.class)
-            .newInstance(heap);
+            .getConstructor(FailingHeap.class, int.class)
+            .newInstance(heap, form);
   }
 
-  /** An invalid event, more regions than a batch scans, and a batch that must be halved. */
+  /**
+   * An invalid event, more regions than a batch scans, and a batch that must be halved. In form 6
+   * receipts also bring a list, which is retired when it is first used.
+   */
   public static final class Scenario implements Callable<Boolean>, BatchListener {
     private static final int EVENTS = 20;
 
     private final FailingHeap heap;
+    private final int form;
     private final Map<BatchId, Batch> stored = new ConcurrentHashMap<>();
     private final AtomicLong toldSaved = new AtomicLong();
 
-    public Scenario(FailingHeap heap) {
+    public Scenario(FailingHeap heap, int form) {
+      this.form = form;
       this.heap = heap;
     }
 
@@ -84,6 +92,7 @@ class FullHeapTest {
       // The node's threads must not inherit a heap that fails.
       new FailingHeap(0, 0).use();
       try (ScriptedNode node = new ScriptedNode(this::answer)) {
+        node.form = form;
         heap.use();
         MagpieClient client =
             MagpieClient.builder("s", node.url())
@@ -136,8 +145,16 @@ class FullHeapTest {
         Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
         return new Reply.Refused(sequence, tooLarge, null).toBytes();
       }
+      if (batch.listId() != NameList.NO_ID) {
+        return new Reply.Refused(sequence, Refusal.retiredList(), null).toBytes();
+      }
       stored.putIfAbsent(batch.id(), batch);
-      return new Reply.Saved(sequence, new Receipt(batch.size(), List.of()), null).toBytes();
+      Receipt receipt = new Receipt(batch.size(), List.of());
+      List<ListPiece> pieces =
+          batch.heldList() == null
+              ? List.of()
+              : List.of(NameList.of(7, List.of("r0"), List.of("m"), List.of()).piece(0));
+      return new Reply.Saved(sequence, receipt, null, 0, 0, pieces).toBytes();
     }
 
     @Override

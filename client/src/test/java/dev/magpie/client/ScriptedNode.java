@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Speaks the binary protocol on a real socket. The script gives a reply's bytes, or none. */
 final class ScriptedNode implements AutoCloseable {
+  volatile int form = Batch.CODED_FORM - 1;
+
   private final ServerSocket listener;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Function<Batch, byte @Nullable []> script;
@@ -57,7 +59,7 @@ final class ScriptedNode implements AutoCloseable {
       byte[] opening = new byte[Frames.OPENING_BYTES];
       in.readFully(opening);
       Frames.checkOpening(opening);
-      write(socket, new Reply.Greeting(10_000, List.of(), 0, "ours", 0).toBytes());
+      write(socket, new Reply.Greeting(10_000, List.of(), 0, "ours", 0, form).toBytes());
       while (true) {
         byte[] batch = new byte[in.readInt()];
         in.readFully(batch);
