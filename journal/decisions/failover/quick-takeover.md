@@ -1,6 +1,6 @@
 # A takeover, step by step
 
-Status: in force. Each step was shortened by its trace. The goal of 0.6 s is met at 3 M events/s; those of 0.7 s at 12 M and 1 s at 20 M are not.
+Status: in force. Each step was shortened by its trace. The goals of 0.6 s at 3 M events/s, 0.7 s at 12 M and 1 s at 20 M are missed in the worst fault, which is mostly the first.
 
 ## The problem
 
@@ -36,14 +36,14 @@ It also needs evidence. Most of the panel must have *answered* the round in whic
 The first version took a panel that had just been asked for one that had answered. Both sides of a split then took logs, which `aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce` showed.
 **It has a price:** on a calm cluster, a pause of 200 to 300 ms at a window's end now costs a node its logs, where it took 300 to 400.
 With windows of a second that would hold a third of the time, and `machinesThatStallInTurnsLoseNoLog` lost logs to it. So neither standbys nor clients hurry with windows under 4 s.
-The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure more than five seconds from a fault, in the seven runs below: 50 measured windows at 3 to 20 M/s, and their warm-ups.
+The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure more than five seconds from a fault, in the ten runs below: 74 measured windows at 3 to 20 M/s, and their warm-ups.
 **On forty real VMs it was wrong at once.** In the first close, two live nodes that were merely busy lost logs after 303 to 340 ms, which began a cascade of moves. Receipts take 200 to 900 ms in a close there.
 Loopback had hidden that. So a standby now hurries only among ten nodes or fewer, and only if the owner's own replies of the last 12 s all came within 100 ms. A client hurries only if no receipt of two windows took over 200 ms.
 A closed connection is no evidence here: the kernel of a stopped process keeps it open, and a dead machine sends nothing.
 
 **The claim.** We expected the death of the voters' leader to be the longest path. It costs nothing among five machines, since the leader owns no logs: the result came after 0.28 s.
 The long path was a *follower's* death, for a node without a vote whose session used that follower. The session's own watch takes 100 + 200 + 200 ms, so in one trace a claim of 245 ms was made again at 543.
-That cause was inferred from the times and the code. It did not recur in the eight faults after the change.
+That cause was inferred from the times and the code. It did not recur in the 16 faults of other nodes than the leader after the change.
 With fewer than five machines the leader owns logs, and its failure still waits for an election.
 
 **The heir.** On one-core nodes the leader, which had never run an owner's code, served its group at 889 ms and had its part at 1,556. The other three heirs had theirs by 551.
@@ -67,13 +67,17 @@ It does not keep the baseline: to read it after the fence takes 8 to 30 ms, and 
 | The same | 12 M | 2.0, 2.63, 7.1 | 188 | overloaded; 1.3% of a window redated, three marked |
 | With form 6 | 12 M | 1.13, 1.25, 2.62 | 14 | |
 | The same | 20 M | 1.57, 0.59 | 1 | |
-| All changes | 12 M | 1.06, 0.68, 1.20 | 112 | |
+| Also the session's move and the named heir | 12 M | 1.06, 0.68, 1.20 | 112 | |
 | The same | 20 M | 0.91, 3.17, 5.02 | 45 | see below; 1.4% redated, four marked |
 | The same, in three zones | 3 M | 1.43, 1.36 | 4 | |
+| **All changes,** with [late owners](late-owners.md) | 3 M | 0.73, 0.55, 0.52 | 4 or less | |
+| The same | 12 M | 1.42, 0.59, 0.83 | 142 | |
+| The same | 20 M | 1.27, 1.84, 6.41 | 43 | see below |
 
 Unless a note says so, nothing was redated or marked. No result was partial or wrong.
 
-In the bad run at 20 M/s, the worst results came *without* a fault: 5.3 and 14.9 s, each in the window after the failed node had got its logs back.
+In the first bad run at 20 M/s, the worst results came *without* a fault: 5.3 and 14.9 s, each in the window after the failed node had got its logs back.
+In the last, the third node to fail was the voters' leader, and it had a log: three times in that run a late owner had shed logs. The claim waited a second for the election, and went to a node that was not following.
 
 ## What could not be deleted
 
@@ -83,7 +87,8 @@ In the bad run at 20 M/s, the worst results came *without* a fault: 5.3 and 14.9
 
 ## What is left
 
-- **From serving to the seal takes 100 to 400 ms at 12 and 20 M/s,** and is now the largest step. It is longest on a node that inherits two groups. The optimising compiler takes a fifth to a quarter of the survivors' CPU just then, since a first fault takes branches that it has never seen.
+- **A first fault is slower than later ones,** mostly in the fence: 280 to 460 ms at 12 M/s in the last run, against 50 to 130 for the next two. It is also the publisher's fault in these runs, so cold code and the fifth log cannot be told apart.
+- **From serving to the seal takes 100 to 500 ms at 12 M/s, and up to a second at 20 M/s,** and is now the largest step. It is longest on a node that inherits two groups. The optimising compiler takes a fifth to a quarter of the survivors' CPU just then, since a first fault takes branches that it has never seen.
   [Options for that](../../measurements/compilers.md) cost more than they gain.
 - **Heirs take their ledgers' ids from one counter,** by compare-and-set, so their fences end one after another. With 48 ms for each call to the voters, a simulated takeover's last fence ended 750 ms after its first.
 - **In three zones** a receipt needs every copy, and a ledger leaves a silent member only after a second. That second is the whole difference.

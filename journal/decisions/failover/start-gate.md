@@ -24,6 +24,7 @@ Five nodes of two cores took 3 M events/s from 6,000 sources. They were killed, 
 |---|--:|--:|--:|--:|--:|--:|
 | Without the gate | 4.8 | 9.4 | 17.1 | 31.7 | 17.7 | 87 |
 | **With it** | 4.5 | 6.6 | **14.0** | 32.8 | 12.3 | 82 |
+| With it, on later code | not read | 6.0 | 13.5 | 32.6 | 13.9 | 84 |
 | Also `Tier3DelayOn=0 Tier3DelayOff=0`, which profiles only while C2 has nothing to do | 4.4 | 6.2 | 14.0 | 32.2 | 12.7 | 82 |
 | The gate, and C1 alone | 4.1 | 5.0 | 9.6 | 11.2 | 13.8 | 69 |
 
