@@ -62,6 +62,25 @@ class LoggedFormatScenariosTest {
         .isBetween(world.model.firstWindow, world.model.latest() - 1);
   }
 
+  /** Among the faults are full disks, on which lists lapse. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void batchesThatUseListsCountOnceThroughRandomFaults(long seed) {
+    Simulation world = started(seed, new Layout(WINDOW_MS, 4, 2, 2), Version.FORMAT);
+    world.addSource(100, 0);
+    List<ListedSender> senders =
+        List.of(new ListedSender(world, "a", 0), new ListedSender(world, "a", 1));
+    world.scheduler.runFor(6 * WINDOW_MS);
+    assertThat(senders).allMatch(sender -> sender.savedWithList > 0);
+
+    world.scheduler.after(3000, () -> senders.forEach(sender -> sender.shiftTo(100)));
+    new Nemesis(world).rage(10_000);
+    senders.forEach(sender -> sender.eventsInBatch = 0);
+    world.demandRecovery();
+    world.scheduler.runFor(2 * WINDOW_MS);
+    assertThat(senders).allMatch(ListedSender::isAnswered);
+  }
+
   /**
    * Such spans begin a run, so the lists are logged again just before them. A retry is looked for
    * in the entry that the owner has noted, once its cache has let that go.
