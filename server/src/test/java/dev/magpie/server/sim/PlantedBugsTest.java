@@ -74,8 +74,8 @@ class PlantedBugsTest {
             List.of(COUNTED_ONCE),
             new Edit(
                 SERVER + "group/window/WindowRecorder.java",
-                "if (mayCount(head, open)) {",
-                "if (firstShard > 0 && mayCount(head, open)) {"),
+                "if (!mayCount(head, entry.open())) {",
+                "if (firstShard == 0 || !mayCount(head, entry.open())) {"),
             // Or the owner's own assertion would stop it before the simulation's check sees it.
             new Edit(SERVER + "group/state/GroupState.java", "recorded == events ||", "true ||")),
         new Bug(
