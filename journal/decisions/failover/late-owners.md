@@ -56,7 +56,7 @@ Until an upgrade is finalized the limit is not announced, since 0.5.0 would come
 
 Most of this showed in the simulation, where a node has a capacity in bytes of log.
 
-- **A threshold of 60 ms, with no probe counting for over 160,** fired on nodes that were two thirds full and on time. With 100 and 300 a full node is found as soon, since three long probes suffice.
+- **A threshold of 60 ms, with no probe counting for over 160,** fired on nodes that were two thirds full and on time. 100 and 300 came next, and were [still too low](#forty-machines-a-cascade).
 - **Doubling the limit after lateness** went straight back to the load that had been too much. Now it rises by one, and only a start doubles.
 - **Room was first a low mean wait.** A node then passed with one log and was late at the close with two, in 1.5 s. Now its mean and its longest probe must both be about its partners'.
 - **The plan gave back the very log that had been shed,** since both took the first in order. While any node has a limit, logs that have moved least now go first.
@@ -66,6 +66,26 @@ Most of this showed in the simulation, where a node has a capacity in bytes of l
 - **That load first counted retries.** A slow node gets every batch twice, so it took itself for flooded and kept its logs. Only logged events count.
 - **A partner's pause passed for a slow link,** in one random seed of 150. The link is now the shorter of two round trips.
 - **A gradual return after every takeover** kept logs that are slow to open moving for over a minute. It now follows only a start, or a loss with slow probes.
+
+## Forty machines: a cascade
+
+The first version passed all of that, and on forty virtual machines it was **worse than doing nothing**. Results took 1.4 to 3.3 s at 18 M events a second and 5 to 11 s at 37.5, against 1.4 to 1.9 s before. Nodes shed 56 times, and 300 logs moved.
+That was one run, which also had other changes, such as a shorter wait for a silent owner. We had guessed wrong three times:
+
+- **That a wait of 100 ms for a second is rare.** Six nodes shed within a second of each other, just after a close whose last part had come at 1.1 s.
+- **That a move is nearly free if the standby follows.** Its 390 clients must still move. In the next windows a node's median part came at 0.6 s and its last at 2.5 to 4.8 s, presumably a moved group's.
+- **That first standbys have room.** Some ended with 10 to 17 groups, were late with them, and shed more to the next.
+
+| Rule | First | Now |
+|---|---|---|
+| Probes must add up to | 0.8 s in eight | 1.5 s in twelve, and those of a window's first quarter count half |
+| Late parts move logs | at once | after the result |
+| An heir takes | any number | one beyond its share |
+| A node that has gained logs | sheds its others | waits 12 s |
+| Nodes with a limit | any number | an eighth, and two at least |
+
+The rules were changed together, so the gain of each is unknown. The price is that a node which is 90% full keeps its logs for as long as its parts are within 400 ms of its partners'.
+A scenario now has forty machines of which a quarter stutter at each close, and in which a log costs its heir as much.
 
 ## Trouble makes no extra traffic
 
