@@ -44,8 +44,8 @@ public final class Lateness {
   record Trial(long meanMs, long longestMs) {
     static final Trial NONE = new Trial(0, 0);
 
-    boolean isHardlyWorseThan(Trial other) {
-      return meanMs <= other.meanMs + SHORT_MS / 4 && longestMs <= other.longestMs + 2 * SHORT_MS;
+    boolean isHardlyWorseThan(Trial other, double growth) {
+      return growth * meanMs <= other.meanMs + SHORT_MS / 4 && growth * longestMs <= other.longestMs + 2 * SHORT_MS;
     }
   }
 
@@ -255,8 +255,8 @@ public final class Lateness {
 
   /** Whether more than one stall has held its probes up lately, counting one that goes on. */
   boolean struggles() {
-    long underWayMs = probing ? Math.min(MOST_MS, loop.nowMs() - probedMs) : 0;
-    return LongStream.of(probes).sum() + underWayMs >= 2 * MOST_MS;
+    int underWay = probing && loop.nowMs() - probedMs >= LATE_MS ? 1 : 0;
+    return LongStream.of(probes).filter(ms -> ms >= LATE_MS).count() + underWay >= 2;
   }
 
   /** What was measured was the work of more logs. But less evidence will do the next time. */
@@ -320,13 +320,13 @@ public final class Lateness {
 
   /**
    * To be called after a result. It tells whether the node has shown room since the last: its
-   * probes were hardly slower than those of half of its partners.
+   * probes would be hardly slower than those of half of its partners, with so many times its work.
    */
-  boolean endTrial() {
+  boolean endTrial(double growth) {
     last = new Trial((long) sinceResult.getAverage(), Math.max(0, sinceResult.getMax()));
     sinceResult = new LongSummaryStatistics();
     long alike =
-        heard.values().stream().filter(one -> last.isHardlyWorseThan(one.report.last)).count();
+        heard.values().stream().filter(one -> last.isHardlyWorseThan(one.report.last, growth)).count();
     return 2 * alike >= heard.size();
   }
 }

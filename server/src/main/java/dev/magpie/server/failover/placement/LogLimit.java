@@ -119,7 +119,8 @@ public final class LogLimit {
     // Results that come in a burst show no room.
     if (resultIsNew && loop.nowMs() - judgedMs >= context.layout().windowMs() / 2) {
       judgedMs = loop.nowMs();
-      if (lateness.endTrial() && ready) {
+      boolean gainsOne = wasLate && !owned.isEmpty() && owned.size() < share();
+      if (lateness.endTrial(gainsOne ? 1 + 1.0 / owned.size() : 1) && ready) {
         raise();
       }
     }
