@@ -32,6 +32,7 @@ final class Balance {
     final Load own = new Load();
     final Load machine;
     final List<Bin> siblings;
+    int ownedNow;
 
     Bin(Member node, Load machine, List<Bin> siblings) {
       this.node = node;
@@ -39,11 +40,14 @@ final class Balance {
       this.siblings = siblings;
     }
 
-    /** By how many logs it would be beyond its limit, if it had so many more. */
+    /**
+     * By how many logs it would be beyond its limit, if it had so many more. A limit that it has
+     * announced only keeps more from it, since a late node gives logs away itself.
+     */
     int excessWith(int more) {
       int most = node.small() ? SMALL_NODE_LOGS : Integer.MAX_VALUE;
-      return Math.max(
-          0, own.logs + more - Math.min(most, requireNonNullElse(node.mostLogs(), most)));
+      int announced = Math.max(ownedNow, requireNonNullElse(node.mostLogs(), most));
+      return Math.max(0, own.logs + more - Math.min(most, announced));
     }
   }
 
@@ -108,6 +112,7 @@ final class Balance {
    */
   private void spread(List<String> logs) {
     logs.forEach(log -> homeOf(log).ifPresent(bin -> put(log, bin)));
+    bins.values().forEach(bin -> bin.ownedNow = bin.own.logs);
     logs.stream()
         .filter(log -> !places.containsKey(log))
         .toList()

@@ -45,7 +45,8 @@ public final class Lateness {
     static final Trial NONE = new Trial(0, 0);
 
     boolean isHardlyWorseThan(Trial other, double growth) {
-      return growth * meanMs <= other.meanMs + SHORT_MS / 4 && growth * longestMs <= other.longestMs + 2 * SHORT_MS;
+      return growth * meanMs <= other.meanMs + SHORT_MS / 4
+          && growth * longestMs <= other.longestMs + 2 * SHORT_MS;
     }
   }
 
@@ -326,7 +327,9 @@ public final class Lateness {
     last = new Trial((long) sinceResult.getAverage(), Math.max(0, sinceResult.getMax()));
     sinceResult = new LongSummaryStatistics();
     long alike =
-        heard.values().stream().filter(one -> last.isHardlyWorseThan(one.report.last, growth)).count();
+        heard.values().stream()
+            .filter(one -> last.isHardlyWorseThan(one.report.last, growth))
+            .count();
     return 2 * alike >= heard.size();
   }
 }

@@ -184,7 +184,7 @@ public final class LogLimit {
       lowerTo(owned.size() - surplus.size());
       LOG.warn(
           "This node is much slower than others, and keeps {} of its {} logs. {}",
-          most,
+          owned.size() - surplus.size(),
           owned.size(),
           lateness.explain());
     }
@@ -205,7 +205,7 @@ public final class LogLimit {
     raisedSinceCut = false;
     wasLate = true;
     cutMs = loop.nowMs();
-    most = kept;
+    most = most == null ? kept : Math.min(most, kept);
   }
 
   /** Only what it has carried shows room, so it first takes what the plan has for it. */

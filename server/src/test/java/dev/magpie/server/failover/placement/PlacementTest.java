@@ -98,15 +98,24 @@ class PlacementTest {
   }
 
   @Test
-  void aNodeWithALimitGivesUpOnlyWhatIsBeyondItAndStandsByLast() {
+  void aNodeWithALimitGetsNoMoreAndStandsByLast() {
     join("a", "b", "c", "d", "e");
-    settle();
     limit("a", 1);
+    settle();
 
-    assertThat(settle()).isEqualTo(3);
     assertThat(loads()).isEqualTo(Map.of("a", 1L, "b", 4L, "c", 4L, "d", 4L, "e", 4L));
     assertThat(LOGS.stream().flatMap(log -> placement().standbysOf(log).stream()))
         .noneMatch(standby -> standby.id().equals("a"));
+  }
+
+  /** As when it has just started, and has inherited them. */
+  @Test
+  void aLimitTakesNoLogFromANode() {
+    join("a", "b", "c");
+    settle();
+    limit("a", 1);
+
+    assertThat(settle()).isZero();
   }
 
   @Test
@@ -157,9 +166,8 @@ class PlacementTest {
   }
 
   @Test
-  void aBusyMachineWithSeveralNodesShedsLogsAsAWhole() {
+  void aBusyMachineWithSeveralNodesGetsFewerLogsAsAWhole() {
     join("a1", "a2", "a3", "b", "c");
-    settle();
     limit("a1", 2);
     limit("a2", 1);
     limit("a3", 1);
@@ -194,6 +202,7 @@ class PlacementTest {
           .skip(1)
           .filter(id -> random.nextInt(3) == 0)
           .forEach(id -> limit(id, random.nextInt(5)));
+      Map<String, Long> before = loads();
       int moves = 0;
       for (List<String> due = misplaced(); !due.isEmpty(); due = misplaced()) {
         String log = due.get(random.nextInt(due.size()));
@@ -204,7 +213,9 @@ class PlacementTest {
           .forEach(
               (id, logs) -> {
                 Integer most = requireNonNull(members.get(id)).mostLogs();
-                assertThat(logs).isLessThanOrEqualTo(most == null ? LOGS.size() : most);
+                assertThat(logs)
+                    .isLessThanOrEqualTo(
+                        most == null ? LOGS.size() : Math.max(most, before.getOrDefault(id, 0L)));
               });
     }
   }
