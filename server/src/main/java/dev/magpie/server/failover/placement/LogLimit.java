@@ -1,6 +1,7 @@
 package dev.magpie.server.failover.placement;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -158,7 +159,9 @@ public final class LogLimit {
             .filter(log -> log.owner().equals(heir.id()))
             .count();
     int mostOfAny = Math.max(share() + 1, shareAmong(placement.candidates().size() - 2));
-    return has + Collections.frequency(surplus.values(), heir) < mostOfAny;
+    // A leader of the voters without logs is kept so, or its failure would take twice as long.
+    return (has > 0 || heir.availability() != Availability.LEADING)
+        && has + Collections.frequency(surplus.values(), heir) < mostOfAny;
   }
 
   /**
