@@ -14,11 +14,11 @@ public final class BatchSize {
 
   /** The batch's events must all belong to one group. */
   public static boolean exceeds(long limitBytes, Batch batch, int group, Layout layout) {
-    WindowCharge empty =
-        new WindowCharge(layout.firstShardOf(group + 1) - layout.firstShardOf(group));
+    int shards = layout.firstShardOf(group + 1) - layout.firstShardOf(group);
+    WindowCharge empty = new WindowCharge(shards);
     Growth worst = Growth.atWorst(batch);
     return bytesOf(worst, empty) > limitBytes
-        && bytesOf(Growth.of(batch, timeMs -> true), empty) > limitBytes;
+        && bytesOf(Growth.of(batch, shards, timeMs -> true), empty) > limitBytes;
   }
 
   private static long bytesOf(Growth growth, WindowCharge empty) {

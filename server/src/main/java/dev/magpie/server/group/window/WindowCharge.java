@@ -66,7 +66,7 @@ public final class WindowCharge {
      * By a look at each event. Only those whose times are counted here add anything. It holds if no
      * count is left waiting in a queue.
      */
-    static Growth of(Batch batch, LongPredicate counted) {
+    static Growth of(Batch batch, int shards, LongPredicate counted) {
       // The keys must be comparable, or names that share a hash code take quadratic time.
       Set<String> merchants = new HashSet<>();
       Set<String> used = new HashSet<>();
@@ -85,7 +85,7 @@ public final class WindowCharge {
       long badBytes = SuspectRecorder.bytesForMerchants(merchants.size(), nameBytes);
       return new Growth(
           events,
-          bytesForKeys(merchants.size(), nameBytes),
+          bytesForKeys(merchants.size(), nameBytes, (long) CountQueue.MAX_HEAP_BYTES * shards),
           badBytes,
           Math.min(failedBytes, badBytes),
           used);
@@ -141,8 +141,12 @@ public final class WindowCharge {
 
   /** For distinct merchants: in a table, in its queue, which is at most half empty, and listed. */
   static long bytesForKeys(long keys, long nameBytes) {
+    return bytesForKeys(keys, nameBytes, Long.MAX_VALUE);
+  }
+
+  private static long bytesForKeys(long keys, long nameBytes, long mostQueuedBytes) {
     return CounterTable.bytesForKeys(keys, nameBytes)
-        + 2 * (CountQueue.ITEM_BYTES * keys + nameBytes)
+        + Math.min(2 * (CountQueue.ITEM_BYTES * keys + nameBytes), mostQueuedBytes)
         + LISTED_BYTES * keys
         + nameBytes;
   }

@@ -100,7 +100,7 @@ public final class WindowRecorder {
    */
   public Growth growthOf(Batch batch, OpenWindows open) {
     shortOfRoom = true;
-    return Growth.of(batch, timeMs -> open.place(layout.windowOf(timeMs)) == window);
+    return Growth.of(batch, shards.length, timeMs -> open.place(layout.windowOf(timeMs)) == window);
   }
 
   public long window() {
