@@ -40,7 +40,7 @@ The log then holds 4.91 bytes an event where 4.83 were sent, with the list, the 
 
 A batch of spans is told the index of its entry when it is admitted, and an entry of lists would shift that. So the lists are written before any batch of a step is admitted. `LoggedFormatScenariosTest` fails otherwise.
 
-**What to write until the upgrade is finalized.** Each entry of format 10 is now a run by itself, which 0.5.0 reads as any other. That writer has 55 lines, and `Dictionary`, `MerchantColumn`, `Columns` and `BatchCursor` had 905.
+**What to write until the upgrade is finalized.** Each entry of format 10 is now a run by itself, which 0.5.0 reads as any other. Its writer and reader take 216 lines in `legacy`, where `Dictionary`, `MerchantColumn`, `Columns` and `BatchCursor` had 905.
 The owner reads its own entry back to count it, so it cannot differ from a replay. `Packing` stays, for checkpoints and heads.
 A log's format rises only at its next seal, so for up to a window it may get form 6 and must spell it out. That format has no place for labels and amounts, which are dropped there.
 
@@ -61,6 +61,8 @@ The machine was full with other work, and rounds differed by up to 40%. "Before"
 | Flat traffic, before | 11.98 | 32 | 123 | 94 |
 | Flat traffic, form 6 | 11.77 | 12 | 137 | 138 (117 at best) |
 
+A second run of flat traffic, with both builds side by side, had the replays the other way round: 142 before and 123 now. So it shows no difference that these runs can tell.
+
 So checking and saving an event takes 43 ns in place of 91. **The goal for a replay, 25 ns, is missed,** and a replay is hardly quicker than it was. A profile of it:
 
 | Part | Share |
@@ -70,7 +72,7 @@ So checking and saving an event takes 43 ns in place of 91. **The goal for a rep
 | Decoding and counting the listed merchants, and the rest of the recorder | 18% |
 | Checking the columns again, heads and sessions | 14% |
 
-One node with all 16 groups, on the same full machine, one run each, in ns of the whole process without the JIT:
+[One node](log-what-came/ways.py) with all 16 groups, on the same full machine, one run each, in ns of the whole process without the JIT:
 
 | Way in | 0.5.0 | Now |
 |---|--:|--:|
@@ -78,7 +80,7 @@ One node with all 16 groups, on the same full machine, one run each, in ns of th
 | OTLP, 50,000 spans a second | 13,749 | 10,592 |
 | The Java client of 0.5.0, 1.5 M events a second | 360 | 420 |
 
-None is slower by a fifth, but the old client is near it, and single runs there vary by as much.
+None is slower by a fifth, but the old client is near it. Single runs there vary by as much, and its load, on one core, fell seconds behind on both builds.
 
 ## What failed, and wrong guesses
 
@@ -89,4 +91,6 @@ None is slower by a fifth, but the old client is near it, and single runs there 
 - **A token's share of memory rested on a wrong estimate.** `WindowShares` kept a token one and a half times its *estimated* use of the last window, and compared that with real bytes. The dictionary's waiting counts had made
   known merchants look new, which hid the gap. Without them a modest token saved 70,000 of 200,000 events beside a flood. Both sides are now scaled alike (`AdmissionTest`).
 - **An entry of a format above 11 was marked as one of format 10.** That did no harm while both had the same columns. `RollingUpgradeIT`, with its made-up next release, found it.
+- **The recorder's new cells and queues added 129 KB to a batch's charge.** A megabyte of long names went from 9,088 to 9,217 KB, past the 9,144 that `LimitsIT`'s heap allows one batch.
+  The charge had counted 2,500 KB for the tables' queues, which can hold 1,026 in all, so it is now capped at that. A smaller batch within 129 KB of a smaller heap's limit can still be newly refused, and must be split.
 - **Form 6 in the simulation's senders lightened a scenario.** `SurgeScenariosTest` makes its load from one long name, which form 6 spells once. Batches with long names therefore stay in rows there.
