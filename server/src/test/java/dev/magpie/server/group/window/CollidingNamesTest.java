@@ -32,7 +32,7 @@ class CollidingNamesTest {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
     long beganNanos = threads.getCurrentThreadCpuTime();
-    Growth growth = Growth.of(batch, 16, timeMs -> true);
+    Growth growth = Growth.of(batch, 256, timeMs -> true);
     Duration took = Duration.ofNanos(threads.getCurrentThreadCpuTime() - beganNanos);
 
     assertThat(took).isLessThan(Duration.ofSeconds(3));
