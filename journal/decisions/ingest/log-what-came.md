@@ -82,6 +82,19 @@ So checking and saving an event takes 43 ns in place of 91. **The goal for a rep
 
 None is slower by a fifth, but the old client is near it. Single runs there vary by as much, and its load, on one core, fell seconds behind on both builds.
 
+On five real nodes under load, with standbys, one profile gave the groups' threads 22% of the nodes' CPU, and the threads that replay and seal 7%. The JIT still took 23%, so some code was not yet optimised.
+
+| In the groups' threads | Share |
+|---|--:|
+| Counting the events | 45% |
+| Admission, nearly all of it `WindowRecorder.likelyBytes` | 13% |
+| Sampling for lists | 7% |
+| Receipts, with the times of redated events | 7% |
+| **Making entries** | **5%** |
+| Sessions, the closing rule, waking up and the rest | 23% |
+
+`likelyBytes` wants 16 events of a batch, but the cursor of form 6 decodes them all, into new arrays. That is the next thing to cut, by looking at fewer batches or by sampling while the batch is counted.
+
 ## What failed, and wrong guesses
 
 - **I expected the log's format to decide a replay's cost.** It is a seventh. The dictionary was cheap to replay, since it counted every merchant of a run by number, also the rare ones. A list covers only the frequent ones.
