@@ -82,7 +82,7 @@ So checking and saving an event takes 43 ns in place of 91. **The goal for a rep
 
 None is slower by a fifth, but the old client is near it. Single runs there vary by as much, and its load, on one core, fell seconds behind on both builds.
 
-On five real nodes under load, with standbys, one profile gave the groups' threads 22% of the nodes' CPU, and the threads that replay and seal 7%. The JIT still took 23%, so some code was not yet optimised.
+On five two-core nodes at 12 M events a second, with standbys, one profile gave the groups' threads 22% of the nodes' CPU, and the threads that replay and seal 7%. The JIT still took 23%, and the cluster had fallen behind and redated a fifth of one window, so this is not its steady state.
 
 | In the groups' threads | Share |
 |---|--:|
