@@ -133,10 +133,10 @@ class LateOwnerScenariosTest {
     Simulation world = loaded(13, 5, 16);
     long claims = world.metadata.claims();
     Fleet fleet = new Fleet(world);
-    for (int i = 0; i < 32; i++) {
+    for (int i = 0; i < 40; i++) {
       fleet.addTo(0, 8);
     }
-    world.scheduler.runFor(4000);
+    world.scheduler.runFor(4500);
     fleet.senders.forEach(sender -> sender.dead = true);
     assertCompleteFor(world, 2 * WINDOW_MS, 4000);
     assertThat(world.metadata.claims()).isEqualTo(claims);
@@ -147,7 +147,7 @@ class LateOwnerScenariosTest {
     Simulation world = loaded(10, 5, 16);
     long epoch = world.metadata.truth().epochOf(Context.groupLog(0));
     Fleet fleet = new Fleet(world);
-    for (int i = 0; i < 24; i++) {
+    for (int i = 0; i < 31; i++) {
       fleet.addTo(0, 8);
     }
     assertCompleteFor(world, 6 * WINDOW_MS, 4000);

@@ -114,7 +114,7 @@ public final class LogLimit {
       if (mayCut()) {
         cut();
       }
-    } else if (loop.nowMs() - troubledMs > firstPauseMs) {
+    } else if (most == null && loop.nowMs() - troubledMs > firstPauseMs) {
       inherited.clear();
     }
     // Results that come in a burst show no room.

@@ -149,7 +149,7 @@ final class Standby {
   }
 
   private long patienceMs() {
-    boolean ownerIsNew = loop.nowMs() - sinceMs < settings.timeoutMs();
+    boolean ownerIsNew = sinceMs > loop.nowMs() - settings.timeoutMs();
     return detector.patienceMs(owner, duties.nextWindowProgress() >= 1 && !ownerIsNew);
   }
 
