@@ -30,6 +30,9 @@ public final class LogLimit {
    */
   private static final int MAX_DOUBLINGS = 6;
 
+  /** A heavy log is first excused as a surge, and may then take a few closes to show. */
+  private static final long INHERITED_MS = 60_000;
+
   private static final int NODES_FOR_ONE_LIMIT = 8;
 
   /** The time that standbys get to take the logs, before the node is judged again. */
@@ -114,7 +117,7 @@ public final class LogLimit {
       if (mayCut()) {
         cut();
       }
-    } else if (most == null && loop.nowMs() - troubledMs > firstPauseMs) {
+    } else if (most == null && loop.nowMs() - troubledMs > INHERITED_MS) {
       inherited.clear();
     }
     // Results that come in a burst show no room.
