@@ -5,6 +5,7 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
@@ -57,12 +58,13 @@ class FailingRecoveryScenariosTest {
   }
 
   /**
-   * The voters' leader owns nothing, so few nodes have ever sent it a heartbeat. In the larger
-   * cluster, some log has none of those among its standbys.
+   * The voters' leader owns nothing, so few nodes have ever sent it a heartbeat. In one of the
+   * larger clusters, some log has none of those among its standbys.
    */
-  @RepeatedTest(2)
+  @RepeatedTest(4)
   void aNewOwnerThatItsStandbysNeverHeardGetsNoMoreThanTheTimeout() {
-    Simulation world = settled(seed, Plan.onOwnMachines(seed == 1 ? 9 : 14, 1000));
+    Simulation world =
+        settled(seed, Plan.onOwnMachines(List.of(9, 14, 17, 22).get(seed - 1), 1000));
     Host taker = world.hosts.get(0);
     world.metadata.leader = taker;
     world.scheduler.runFor(15_000);

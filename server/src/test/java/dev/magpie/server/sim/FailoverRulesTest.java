@@ -350,8 +350,8 @@ class FailoverRulesTest {
             "a claim is a sign of life",
             "Failover.aNewOwnerGetsAWholeTimeout",
             STANDBY,
-            "loop.nowMs() - sinceMs",
-            "Long.MAX_VALUE"),
+            "Math.min(lagMs, loop.nowMs() - sinceMs)",
+            "lagMs"),
         new Rule(
             "a standby replays while it suspects",
             "Failover.aStandbyReplays",

@@ -289,6 +289,19 @@ public final class ClosingRule {
     return outages.stream().mapToLong(Outage::reachedMs).max().orElse(NEVER);
   }
 
+  /**
+   * Whether a window that has met no trouble, and follows no outage, has been held for as long as
+   * it may. Nothing explains a sender that is still behind, and any later trouble would renew its
+   * wait.
+   */
+  boolean hasWaitedInVain(long window, Awaited awaited, long nowMs) {
+    long limitMs = dueMs(window) + RETRY_MS;
+    return beganAfterTrouble(window)
+        && outages.isEmpty()
+        && nowMs >= limitMs
+        && limitMs(window, awaited) == limitMs;
+  }
+
   boolean beganAfterTrouble(long window) {
     return lastTroubleMs() < layout.startOf(window);
   }

@@ -98,6 +98,9 @@ public final class WindowJudge {
     }
     if (awaited.heldUp()) {
       state.senders().giveUpOnSilent(window);
+      if (rule.hasWaitedInVain(window, awaited, nowMs)) {
+        state.senders().giveUpOnAllBehind(window);
+      }
     }
     rule.noteClosed(window, nowMs);
     return verdict;

@@ -136,13 +136,14 @@ final class LiveSessions implements SessionTracker<TrackedSession> {
     return new Awaited(established, unmarked, late, heldUp, quiet, overtaken, stuck);
   }
 
-  void giveUpOnSilent(long window) {
+  /** On those that are not done with the window, and were not heard after the other one. */
+  void giveUp(long window, long heardWindow) {
     for (TrackedSession session : sessions) {
       SenderProgress progress = session.progress;
       if (progress != null
           && progress.sendsWatermarks()
           && !progress.isDoneWith(window, layout)
-          && progress.heardWindow() <= window) {
+          && progress.heardWindow() <= heardWindow) {
         progress.giveUp();
       }
     }

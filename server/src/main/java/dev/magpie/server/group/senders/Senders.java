@@ -203,7 +203,12 @@ public final class Senders {
    * gets no entry, so a new owner may wait for them once more.
    */
   public void giveUpOnSilent(long window) {
-    live.giveUpOnSilent(window);
+    live.giveUp(window, window);
+  }
+
+  /** Likewise for those that have been heard since. */
+  public void giveUpOnAllBehind(long window) {
+    live.giveUp(window, Long.MAX_VALUE);
   }
 
   /**

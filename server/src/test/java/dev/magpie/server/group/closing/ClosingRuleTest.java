@@ -48,6 +48,18 @@ class ClosingRuleTest {
   }
 
   @Test
+  void aWindowHasWaitedInVainOnlyAtItsLimitAndIfNeitherTroubleNorAnOutageExplainsIt() {
+    long beforeItsStartMs = LAYOUT.startOf(WINDOW) - 1000;
+    rule.noteMove(beforeItsStartMs);
+    assertThat(rule.hasWaitedInVain(WINDOW, HELD_UP, END_MS + 3499)).isFalse();
+    assertThat(rule.hasWaitedInVain(WINDOW, HELD_UP, END_MS + 3500)).isTrue();
+    assertThat(rule.hasWaitedInVain(WINDOW - 1, HELD_UP, END_MS + 3500)).isFalse();
+
+    rule.noteOutage(beforeItsStartMs - 500, beforeItsStartMs);
+    assertThat(rule.hasWaitedInVain(WINDOW, HELD_UP, END_MS + 3500)).isFalse();
+  }
+
+  @Test
   void aPunctualSenderIsGivenUpAtTheGraceIfThereHasBeenNoTrouble() {
     assertThat(closeAt(HELD_UP, 0, this::arrive)).isEqualTo(500);
   }
