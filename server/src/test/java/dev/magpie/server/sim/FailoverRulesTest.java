@@ -422,19 +422,19 @@ class FailoverRulesTest {
             "false &&"),
         new Rule(
             "an unready node stands by last",
-            "Failover.aColdNode",
+            "Failover.anUnreadyNodeWithout",
             "failover/placement/StandbyLines",
             "node.availability() == Availability.UNREADY",
             "false"),
         new Rule(
             "an unready node declines offers",
-            "Failover.aColdNode",
+            "Failover.anUnreadyNodeWithout",
             CONTROLLER,
             "isReady() && isTargetOf",
             "isTargetOf"),
         new Rule(
             "an owner that goes away passes an unready target over",
-            "Failover.aColdNode",
+            "Failover.anUnreadyNodeWithout",
             CONTROLLER,
             "urgent && target.availability()",
             "false && target.availability()"),

@@ -425,6 +425,22 @@ class FailoverScenariosTest {
     world.scheduler.runFor(2000);
     cold.cold.lastFor(12_000);
     world.start(cold);
+    assertThatItGetsNoLogUntilItIsWarm(world, cold, lateMs);
+  }
+
+  /** It has not restarted, so no limit keeps logs from it. */
+  @RepeatedTest(SEEDS)
+  void anUnreadyNodeWithoutALimitGetsNoLogEither() {
+    Simulation world = cluster(5, 1000);
+    world.sources.forEach(source -> source.retryWithin(100));
+    Host unready = world.hosts.get(seed % 5);
+    unready.paused.lastFor(1500);
+    world.scheduler.runFor(2000);
+    unready.cold.lastFor(12_000);
+    assertThatItGetsNoLogUntilItIsWarm(world, unready, FRESH_MS);
+  }
+
+  private void assertThatItGetsNoLogUntilItIsWarm(Simulation world, Host cold, long lateMs) {
     world.scheduler.runFor(3000);
     Host dead = world.hosts.get((seed + 1) % 5);
     dead.crash();
