@@ -69,11 +69,12 @@ CPU is of all nodes' threads but the compiler's. At this rate about half of it i
 | Flat | 13.0 → 11.4 | 11.9 → 11.6 | 1,409 → 1,347; 1,610 → 1,418 | 403 → 425; 462 → 446 |
 | Half are new keys | 10.7 → 8.2 | 10.4 → 8.4 | 1,301 → 1,154; 1,335 → 1,216 | 318 → 290; 327 → 318 |
 | 1,000 regions | 9.9 → 5.0 | 7.5 → 5.6 | 1,190 → 1,087; 1,331 → 1,222 | 305 → 311; 339 → 321 |
-| Reference, TLS and a token | 9.2 → 5.07; 7.2 | 6.9 → 5.2; 7.4 | 1,865 → 1,651; 1,912 → 1,945 | 316 → 270; 351 → 396 |
+| Reference, TLS and a token; three runs | 9.2 → 5.07; 7.2; 4.99 | 6.9 → 5.2; 7.4; 5.1 | 1,865 → 1,651; **1,912 → 1,945**; 2,029 → 1,704 | 316 → 270; 351 → 396; 361 → 272 |
 
 The goal of 5 bytes is met for what is sent, and missed by 1% for what is stored. The goal of no more CPU is missed by 6 to 9% for two windows after a shift: half of the excess is the trial.
 The threads that summarise gain little here. A profile gave the owner 46 ns for counting, of 135; the rest is for each batch and each entry.
-With TLS both builds were overloaded at their cold start, and in the second run the list was still on its way after a minute.
+With TLS both builds were overloaded at their cold start, and in the second run the list was still on its way after a minute. That did not recur, and was not traced.
+These runs checked only that every event had its receipt. One run of `magpie bench` at the same load found all answers right, and 17.5 bytes an event on the three nodes' disks together.
 Receipts took 77 and 116 ms at p99 under the reference load, against 88 and 94. One flat run had 428 ms against 127, which was not traced.
 
 ## The client
