@@ -39,6 +39,7 @@ With windows of a second that would hold a third of the time, and `machinesThatS
 The margin of four times the cluster's recent delays stands, so a busy cluster bears more. No log was claimed for a failure more than five seconds from a fault, in the ten runs below: 74 measured windows at 3 to 20 M/s, and their warm-ups.
 **On forty real VMs it was wrong at once.** In the first close, two live nodes that were merely busy lost logs after 303 to 340 ms, which began a cascade of moves. Receipts take 200 to 900 ms in a close there.
 Loopback had hidden that. So a standby now hurries only among ten nodes or fewer, and only if the owner's own replies of the last 12 s all came within 100 ms. A client hurries only if no receipt of two windows took over 200 ms.
+Nor does a standby hurry once the result is a tenth of a window late: in a long backlog one is always due, and a busy publisher lost logs to that in `aPublisherThatStallsInALongBacklogKeepsItsLog`.
 A closed connection is no evidence here: the kernel of a stopped process keeps it open, and a dead machine sends nothing.
 
 **The claim.** We expected the death of the voters' leader to be the longest path. It costs nothing among five machines, since the leader owns no logs: the result came after 0.28 s.

@@ -148,9 +148,12 @@ final class Standby {
     return duties.resultOverdueMs() > 2 * settings.longestHoldMs();
   }
 
+  /** A result that is long overdue gains nothing by a hurry, and shows that nodes are busy. */
   private long patienceMs() {
+    double progress = duties.nextWindowProgress();
+    boolean isNewlyDue = progress >= 1 && progress < 1.1;
     boolean ownerIsNew = sinceMs > loop.nowMs() - settings.timeoutMs();
-    return detector.patienceMs(owner, duties.nextWindowProgress() >= 1 && !ownerIsNew);
+    return detector.patienceMs(owner, isNewlyDue && !ownerIsNew);
   }
 
   private State state() {
