@@ -14,11 +14,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
 
 /**
  * Holds {@code cut_short} against what the senders really had. Its only excuses come from the
- * test's own record of faults, and never from the server.
+ * test's own record of faults and batches, and never from the server.
  */
 final class CutShortJudge {
   enum Verdict {
@@ -30,9 +29,7 @@ final class CutShortJudge {
      * It follows a fault, after which senders without watermarks cannot show that they are done.
      */
     WHOLE_BUT_IN_DOUBT,
-    /**
-     * It closed while a batch from just before or after it was missing, as the watermarks showed.
-     */
+    /** It closed while a batch from just before or after it was missing, and kept it unaffirmed. */
     WHOLE_BUT_NEXT_TO_A_MISSING_BATCH,
     MISSED,
     FALSE_MARK
@@ -40,10 +37,6 @@ final class CutShortJudge {
 
   /** For so long after a fault, senders without watermarks affirm nothing. */
   static final long BACK_OFF_MS = 60_000;
-
-  /** The usual seeds mark no complete window next to a missing batch, and must not begin to. */
-  private static final boolean DRAWS_ANEW =
-      System.getProperty("seed") != null || System.getProperty("salt") != null;
 
   private static final double SHORT = 0.02;
   private static final double WHOLE = 0.0025;
@@ -53,6 +46,7 @@ final class CutShortJudge {
   private final Map<String, List<Event>> recorded;
   private final int first;
   private final RangeSet<Long> excused = TreeRangeSet.create();
+  private final Set<Long> unaffirmed = new HashSet<>();
   private final Set<Long> nextToAMissingBatch = new HashSet<>();
 
   /** For the windows from now on. The senders go on adding to their lists, by source. */
@@ -61,10 +55,14 @@ final class CutShortJudge {
     this.layout = world.plan.layout();
     this.recorded = recorded;
     this.first = world.model.published().size();
-    world.model.onSeal = (from, below) -> LongStream.range(from, below).forEach(this::noteSeal);
+    world.model.onSeal = (closed, senders) -> closed.forEach(window -> noteSeal(window, senders));
   }
 
-  private void noteSeal(long window) {
+  private void noteSeal(long window, LiveSenders senders) {
+    if (senders.haveAffirmed(window, layout)) {
+      return;
+    }
+    unaffirmed.add(window);
     long marginMs = SteadySender.FLUSH_MS;
     if (world.model.lacksBatchMarkedIn(
         layout.startOf(window) - marginMs, layout.endOf(window) + marginMs)) {
@@ -100,13 +98,17 @@ final class CutShortJudge {
     if (lack > SHORT) {
       return result.cutShort() ? Verdict.SHORT_AND_MARKED : Verdict.MISSED;
     }
+    // Each sender with watermarks has over 1% of the events. A partial result omits some seals.
+    if (unaffirmed.contains(result.window()) && result.complete() && !result.cutShort()) {
+      return Verdict.MISSED;
+    }
     if (lack >= WHOLE) {
       return Verdict.BORDERLINE;
     }
     if (!result.cutShort()) {
       return Verdict.WHOLE;
     }
-    if (DRAWS_ANEW && nextToAMissingBatch.contains(result.window())) {
+    if (nextToAMissingBatch.contains(result.window())) {
       return Verdict.WHOLE_BUT_NEXT_TO_A_MISSING_BATCH;
     }
     long publishedMs = layout.endOf(result.window()) + published.lateMs();

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The sessions that one group's log shows, from which the model judges an early seal. */
+/** The sessions that one group's log shows, from which the model judges a seal. */
 final class LiveSenders {
   private static final class Session {
     // By sequence, of the batches that are in the log.
@@ -37,6 +37,20 @@ final class LiveSenders {
       }
       return first != Long.MAX_VALUE && isWholeThrough(first);
     }
+
+    /** For a sender that has no event after its watermark. */
+    boolean hasAffirmed(long startMs, long endMs) {
+      long next = 0;
+      long beforeMs = Long.MIN_VALUE;
+      for (Map.Entry<Long, Long> batch : watermarks.entrySet()) {
+        if (batch.getKey() > next && beforeMs < endMs && batch.getValue() >= startMs) {
+          return false;
+        }
+        next = batch.getKey() + 1;
+        beforeMs = batch.getValue();
+      }
+      return markMs() >= endMs;
+    }
   }
 
   private final Map<String, Session> sessions = new TreeMap<>();
@@ -57,6 +71,13 @@ final class LiveSenders {
         .filter(session -> session.heardWindow >= liveFrom)
         .anyMatch(
             session -> session.markMs() != Batch.NO_WATERMARK && !session.isDoneBefore(timeMs));
+  }
+
+  /** Whether each watermark has passed the window, with no number missing around it. */
+  boolean haveAffirmed(long window, Layout layout) {
+    return sessions.values().stream()
+        .filter(session -> session.markMs() != Batch.NO_WATERMARK)
+        .allMatch(session -> session.hasAffirmed(layout.startOf(window), layout.endOf(window)));
   }
 
   /** Those for whom the window must still wait. */

@@ -36,6 +36,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What is really saved and published: every event by itself, from the bytes that become durable. It
@@ -104,8 +105,8 @@ final class Model {
   private final Set<BatchId> neverSaved = new HashSet<>();
   boolean lackedRoom;
 
-  /** Is told the first window that each seal of any group closes, and the first that it leaves. */
-  BiConsumer<Long, Long> onSeal = (first, below) -> {};
+  /** Is told the windows that each seal closes, and the senders of its group. */
+  BiConsumer<LongStream, LiveSenders> onSeal = (closed, senders) -> {};
 
   /** Hears of the log of each entry that becomes durable. */
   Consumer<String> onEntry = log -> {};
@@ -426,7 +427,8 @@ final class Model {
       judgeSeal(number, oldest - 1, ownersTimeMs);
     }
     if (oldest > group.sealedBelow) {
-      onSeal.accept(Math.max(firstWindow, group.sealedBelow), oldest);
+      onSeal.accept(
+          LongStream.range(Math.max(firstWindow, group.sealedBelow), oldest), group.senders);
     }
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
