@@ -8,17 +8,22 @@ The reviewer wrote none of the changes, and read from d1769a5a to 71e3e932. Noth
 
 | Test | What had changed | What came of it |
 |---|---|---|
-| Three scenarios of balancing, now in `LateOwnerScenariosTest` | They ended by demanding that no log moves, and then only that no owner calls itself late. On machines that differ threefold, a slow one could have four logs, where it had three. | With the old checks, the equally full machines pass, and so does the limit of three. The machines that differ threefold and the hot groups fail by one move each. |
-| `OverloadScenariosTest`, processors that have just filled | The scenario gave the nodes an earlier sign of contention. | It passes without that sign. |
+| Three scenarios of balancing, now in `LateOwnerScenariosTest` | They ended by demanding that no log moves, and then only that no owner calls itself late. On machines that differ threefold, a slow one could have four logs, where it had three. | The limit of three is back, and the equally full machines move nothing again. The other two failed the old check by one move each, which they are now allowed: a node that has shown room earns a log back. The hot groups also need 32 senders now, and had 24 in their first rewriting. |
+| `OverloadScenariosTest`, processors that have just filled | The scenario gave the nodes an earlier sign of contention. | Restored. It passes without that sign. |
 | `LogScanTest` | Its log had names that one entry spelt and later ones used. With the dictionary gone, every batch spelt all names, and no list took its place. | Restored with twelve lists. It passes, and fails if a filter keeps the rank from an earlier list. |
+| `RollingUpgradeIT` | It asked for the status once, just after two restarts, and now retries. | Left so, since a restarted node gets its logs back over several windows by design. But `magpie status` can fail during those moves, and an operator's script will see that too. |
+| `CutShortJudge` | A complete window next to a missing batch may be marked on the usual seeds too. | Accepted. The documented rule demands that mark. The excuse now needs the model's own record to show it, and an unmarked window in that state is a failure. |
 | `audit/late.py` | A mark on a merchant's history is excused as if every redated event of the point were that merchant's. | Left so. The old judge forbids marks that the product now makes on purpose. But the product subtracts only the merchant's own and the unnamed ones, so the judge excuses more than it needs to. |
+
+Some tests that were new in these commits became weaker when their mechanism changed again. A node with a slow link may keep one log, where it kept none. A limit takes no log away in `PlacementTest`.
+In `SenderTest` a fleet has 29 s to come within 24 ms of the beat, where it had 9 s for 23 ms, and a distant client's wait is no longer checked.
 
 These changes are no easing:
 
 - `RestoreScenariosTest` mutes the other readers. Without that, one of them makes the node read the record, and it gives the true answer where the test expects "cannot tell".
-- The simulation's plans have standbys that follow, as the default now has. Random plans still draw each kind.
-- A simulated source sends form 6 in two tries of three, and keeps long names in rows, so floods weigh what they did. It never uses a list: only `ListedSender` does, in two classes of scenarios.
-- `ColumnsTest` and `BatchCursorTest` went with their classes. `EntryReaderTest` has their scenarios and limits, for both formats, but for those about the dictionary's own slots and the listing of slow events.
+- The simulation's plans have standbys that follow, as the default now has. Random plans still draw each kind. The scenarios of failover, stutters, slow computing and partial results also pass with the old default.
+- A simulated source sends form 6 in two tries of three, and keeps long names in rows, so floods weigh what they did. It never uses a list: only `ListedSender` does, in two classes of scenarios, and in none of the 2,000 seeds.
+- `ColumnsTest` and `BatchCursorTest` went with their classes. `EntryReaderTest` has their scenarios and limits, except those about the dictionary's own slots and the listing of slow events. The limit on a flood's bytes is checked only for format 11.
 - The nemesis and `PlacementTest` lost the weights with their mechanism. Hot groups now part only once they make their owner late.
 - The torture's judge of marks and `SpanUpgradeIT` are stricter.
 
@@ -33,8 +38,9 @@ These changes are no easing:
 | Blind cells | An extreme that is counted blindly, a rounded float, or room that outlives its allowance | None. The sum in the proof comes to at most 0.657ε, against 0.667ε. |
 | `SpareCopy` | A receipt on fewer copies than promised | None. A silent member is excused sooner than a slow one, and a witness is still asked. |
 | `Rehearsal` | State that it shares with the real result | None that changes an answer. It merges copies of the parts, and reads a baseline of its own. |
+| A restore with other shards | A merchant that is bounded by another column's floor | None. A summary whose columns differ gets its highest floor for all. |
 
-One gap in the tests remains: `ListedSender` has no watermarks, so no simulation shows a window waiting for a batch that was withdrawn for its list. That rests on reading the code that all withdrawals share.
+No simulation had a sender with both lists and watermarks. `ListScenariosTest` now shows that a batch which is withdrawn for its list marks its window, and fails if the withdrawal leaves no gap.
 
 ### The single voter
 
@@ -61,6 +67,6 @@ The slow link has none, since it needs the new field first.
 
 ## What was only skimmed, or not read
 
-Skimmed: the changes to the closing rule, to the storage's buffers and recent entries, and to scans and replays; the model's new parser; and the sending loops of the Python and Node clients.
+Skimmed: the changes to the closing rule, to the storage's buffers and recent entries, and to scans and replays; the model's new parser; and the Python and Node clients' sending loops, encoders and courier.
 
-Not read: the codec of form 6 and its two ports, `summary.view`, the new placement and takeover, the port's intervals and gate, restores with other shards, the courier, and most new test classes.
+Not read: the Java codec of form 6, `summary.view`, the new placement and takeover, the port's intervals and gate, and most new test classes.

@@ -3,12 +3,17 @@ package dev.magpie.server.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.server.Context;
 import dev.magpie.server.group.lists.ListShelf;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -308,6 +313,45 @@ class ListScenariosTest {
     assertThat(renewed.sentAgain).isPositive();
     world.await("each has its own", 6, () -> world.allHave("-0"));
     world.finish();
+  }
+
+  /** Its sender has not heard of that yet, and goes on with watermarks. */
+  @Test
+  void aBatchThatIsWithdrawnForItsListLeavesItsWindowUnaffirmed() {
+    Simulation sim = new World(6).sim;
+    Scheduler scheduler = sim.scheduler;
+    scheduler.runFor(Math.floorMod(WINDOW_MS / 2 - scheduler.timeOfDayMs(), WINDOW_MS));
+    NameList unknown = NameList.of(99, List.of(), List.of("m"), List.of());
+    List<String> refusals = new ArrayList<>();
+    List<Long> windows = new ArrayList<>();
+
+    for (long sequence = 0; sequence < 8; sequence++) {
+      long nowMs = scheduler.timeOfDayMs();
+      BatchId id = new BatchId(ListedSender.SOURCE, BatchId.RAW + "s", sequence);
+      List<Event> events = Collections.nCopies(500, new Event(nowMs, "m", "eu", 1));
+      BatchBuilder builder = new BatchBuilder();
+      events.forEach(builder::add);
+      NameList list = sequence == 3 ? unknown : NameList.NONE;
+      long markMs = LAYOUT.endOf(LAYOUT.windowOf(nowMs));
+      Batch batch =
+          Batch.parse(builder.toCoded(id, Math.min(sequence, 3), nowMs, markMs, list, null));
+      sim.model.send(id, events, markMs);
+      sim.model.withdrawn.add(id);
+      Host host = sim.ownerOf(LOG);
+      sim.calls.ask(
+          host,
+          core -> Port.save(host, core, batch, Port.PATIENCE_MS),
+          receipt -> {},
+          refusal -> refusals.add(refusal.field()));
+      windows.add(LAYOUT.windowOf(nowMs));
+      scheduler.runFor(WINDOW_MS);
+    }
+
+    assertThat(refusals).containsExactly(Batch.WITHDRAWN_LIST);
+    assertThat(sim.model.published())
+        .filteredOn(one -> windows.subList(2, 4).contains(one.result().window()))
+        .map(one -> one.result().cutShort())
+        .containsExactly(false, true);
   }
 
   @Test
