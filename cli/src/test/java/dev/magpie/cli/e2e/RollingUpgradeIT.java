@@ -205,13 +205,12 @@ class RollingUpgradeIT {
         restart(rig, 1, next);
         restart(rig, 2, next);
         senders.awaitProgress();
-        // A restarted node gets its logs back over several windows, and is not ready during a move.
-        eventually(
-            () ->
-                assertThat(Cli.ok("status", "--url", url).out())
-                    .contains("format " + FORMAT)
-                    .containsPattern("n1 +up.* next ")
-                    .containsPattern("n3 +up.* " + Version.NUMBER + " "));
+        // A restarted node gets its logs back over several windows.
+        rig.awaitWhole();
+        assertThat(Cli.ok("status", "--url", url).out())
+            .contains("format " + FORMAT)
+            .containsPattern("n1 +up.* next ")
+            .containsPattern("n3 +up.* " + Version.NUMBER + " ");
         assertThat(Cli.run("upgrade", "--finalize", "--url", url).err())
             .contains("upgrade them first: n3");
 
