@@ -47,6 +47,7 @@ class Stage(Cluster):
         super().__init__(folder, rng, record, own_network=True)
         self.settings, self.hidden, self.processes = {}, set(), {}  # The traffic does not use hidden nodes.
         self.common = {"voters": voters("n1", "n2", "n3"), "cluster.window": f"{WINDOW_MS}ms"}
+        self.launchers = {}  # For nodes that run another release.
         self.secure, self.load = False, None
         self.java_options = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"  # In short lives the optimising compiler only costs.
 
@@ -90,7 +91,7 @@ class Stage(Cluster):
             if not self.alive(node):
                 with open(self.dir / node / "node.log", "a") as log:
                     self.processes[node] = process = subprocess.Popen(
-                        [MAGPIE, "node", "--config", self.dir / node / "node.toml"], stdout=log, stderr=log,
+                        [self.launchers.get(node, MAGPIE), "node", "--config", self.dir / node / "node.toml"], stdout=log, stderr=log,
                         env={**os.environ, **self.preload, "MAGPIE_JAVA_OPTS": self.java_options})
                 self.nodes[node]["pid"] = process.pid
                 self.note(f"start {node}")
@@ -178,17 +179,18 @@ class Stage(Cluster):
         self.send(self.nodes, SIGCONT)
         load.quiet.set()
         self.within(PATIENCE / 2, lambda: not any(sender.is_alive() for sender in load.senders))
-        time.sleep(3)
+        time.sleep(max(3, record["window_ms"] / 1000))  # An event may count in the next window.
         load.over.set()
         for thread in load.senders + load.readers:
             thread.join()
-        first, last = record["first"], traffic.now_ms() // WINDOW_MS
+        first, last = record["first"], traffic.now_ms() // record["window_ms"]
         urls = [self.url(node) for node in self.nodes if self.alive(node) and node not in self.hidden]
         for url in urls:
             fetch(self, url, f"/v1/windows/{last}")
             self.until(lambda: load.read(url, "range", f"/v1/windows?from={first}&to={last}", (first, last), PATIENCE)[0] == 200, "all results")
         record["results"] = {json.loads(line)["window"]: line for line in record["reads"][-1]["body"].splitlines()}
-        record["replay"] = traffic.parse_replay(fetch(self, urls[0], f"/v1/replay?from={first}&to={last}"))
+        record["replay_text"] = fetch(self, urls[0], f"/v1/replay?from={first}&to={last}")
+        record["replay"] = traffic.parse_replay(record["replay_text"])
         record["replays"] = [{"url": r["url"], "asked": r["asked"], "rows": traffic.parse_replay(r["body"])}
                              for r in record["reads"] if r["kind"] == "replay" and r["status"] == 200]
 
