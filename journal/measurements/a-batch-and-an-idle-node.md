@@ -34,7 +34,7 @@ This is 0.5.0 with 12,500 batches a second of 24 events each.
 |---|---|
 | [Clients aim at every other flush](../decisions/ingest/aiming-at-the-beat.md) | 6 to 12% of the nodes while they have room |
 | Each thread reads into one buffer that it keeps | Netty's allocator was 1.7% of the port's threads, and is now under 1% |
-| A group with room samples its senders' shares a quarter as often | With form 6 each look decodes a whole batch, which was 5 to 8% of the groups' threads. Not measured again. |
+| A group with room samples its senders' shares a quarter as often | With form 6 each look decodes a whole batch, which was 5 to 8% of the groups' threads. It was 2% afterwards, and 11% in a backlog at 12 M events a second. |
 | A connection keeps its session; callbacks in place of futures | **Not built.** They could save at most 1 and 1.5 µs. A session that a connection holds must be dropped at each takeover, expiry and checkpoint. |
 | One buffer from the socket to the journal | **Not built.** A copy costs about 0.16 ns a byte, so each is under 1 ns an event for each node that makes it. The journal's cannot go, since a bookie must check an entry before it may take it. |
 
@@ -64,3 +64,8 @@ Each wake-up takes 60 to 100 µs, in code that has left the caches.
 
 The compilers take 0.3 cores in the second minute, which is more than any of the above. [Nine options](compilers.md) had been tried against that, and no new one was.
 The parallel collector took 0.451 cores for two nodes against G1's 0.460, which is within the noise. Its full collections would look like failures, so the launcher is unchanged.
+
+## All of it together
+
+**The goal of 0.6 of 0.5.0's CPU is missed.** With a million events a second from 2,000 sources, four nodes of 0.5.0 took 1.04 cores without the JIT. The new build took 1.09 and 1.08, with form 6 and with standbys that follow, whose replays took 0.08.
+The port fell from 0.29 to 0.26, and the groups from 0.18 to 0.16. Storage did not fall. The machine was overloaded by other work, and at 45 ms for the median receipt against 54, most clients had evidently given up aiming. The answers were not replayed.

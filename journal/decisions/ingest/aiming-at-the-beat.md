@@ -1,6 +1,6 @@
 # Clients aim at every other flush
 
-Status: in force. The Java client sends 15 ms ahead of a beat of 100 ms, and groups leave out the flush between. It saves 6 to 12% of the CPU and 13% of the packets while nodes have room, and little on full ones.
+Status: in force. The Java client sends 15 ms ahead of a beat of 100 ms, and groups leave out the flush between. Its first version saved 6 to 12% of the CPU and 13% of the packets while nodes had room, and little on full ones.
 
 ## The problem
 
@@ -32,7 +32,7 @@ Groups still look every 50 ms. One whose last entry had eight batches or more le
 Senders that do not aim, which are HTTP, Python, Node and 0.5.0's clients, keep both flushes at work and are served as before.
 
 **The first version never gave up.** After three poor receipts it aimed again, 10 ms earlier each time. On forty VMs receipts take over 40 ms however well a client aims. So by reasoning, every client of a process kept moving, in step with the others, and cut about 5% more batches.
-That run had busier senders, but also other faults, so this was not shown apart. The figures below are of that first version.
+That run had busier senders, but also other faults, so this was not shown apart. The figures below are of that first version. The present one ran only on an overloaded machine, where it saved 4% of the packets and no CPU that showed.
 
 ## Figures
 
