@@ -65,6 +65,8 @@ Most of this showed in the simulation, where a node has a capacity in bytes of l
 - **A flood on one group moved logs,** which two old scenarios forbid, rightly. A node whose load has just doubled, and is twice any partner's, waits.
 - **That load first counted retries.** A slow node gets every batch twice, so it took itself for flooded and kept its logs. Only logged events count.
 - **A partner's pause passed for a slow link,** in one random seed of 150. The link is now the shorter of two round trips.
+- **A limit that also took logs away** moved those that a starting node had inherited, after the cluster had come to rest. Random seeds found that. It now only keeps further logs from a node.
+- **The voters' idle leader took a late node's logs,** and its pause then needed an election and a takeover, for 6.4 s. It takes none now.
 - **A gradual return after every takeover** kept logs that are slow to open moving for over a minute. It now follows only a start, or a loss with slow probes.
 
 ## Forty machines: a cascade
@@ -84,6 +86,7 @@ That was one run, which also had other changes, such as a shorter wait for a sil
 | A node that has gained logs | sheds its others | waits 12 s |
 | Nodes with a limit | any number | an eighth, and two at least |
 
+The next run on forty machines had nine sheds in all. Results took 1.7 to 2.1 s at 18 M/s and 1.5 to 2.7 s at 37.5, so **the cascade is gone, but nothing is gained there yet**: the median machine's own parts took 0.6 to 1.4 s.
 The rules were changed together, so the gain of each is unknown. The price is that a node which is 90% full keeps its logs for as long as its parts are within 400 ms of its partners'.
 A scenario now has forty machines of which a quarter stutter at each close, and in which a log costs its heir as much.
 
@@ -99,10 +102,14 @@ The Python and Node clients shunned for 30 s, and now follow a receipt's hint ba
 
 ## Results
 
-Four one-core nodes had 1.5 M events a second from 2,400 sources, on a busy host. With a quota of 0.35 the results came after 0.88, 0.43, 0.39, 0.47 and 0.37 s, and none was redated. That was one run, with the first threshold of 60 ms.
+Four one-core nodes had 1.5 M events a second from 2,400 sources, on a busy host. With a quota of 0.35 the results came after 0.88, 0.43, 0.39, 0.47 and 0.37 s, and none was redated. With 0.2 they came after 0.48, 0.46 and 0.46 s, but the standbys had taken the logs first.
+Each is one run, with the first threshold of 60 ms. The final rules have not been timed on real nodes under a quota, nor in three zones, nor with twenty nodes.
+In the simulation they hold 1.5 s for the first window and 1 s after it, with under 0.1% redated, for quotas of 0.1 to 0.7, hogs that leave 0.1 to 0.35, a slow link, a slow disk, and three slow machines of twenty.
 
 ## What is left
 
 - The plan does not know which logs are heavy. With very uneven groups, evening out can bring two hot ones together again, until that node is late.
+- A move within seconds of a close seems to make that group wait for its senders. A late node does not yet avoid those seconds.
+- It takes about 380 lines more than what it replaced. `Probation` now overlaps with the limit, and could go.
 - A machine that stays slow is tried again after 12 s, and then ever more seldom. A hog does not show on a node without work, so a try costs two moves.
 - A node without logs measures itself only while a partner asks, and never announces a limit. So a slow idle node can be a first standby.
