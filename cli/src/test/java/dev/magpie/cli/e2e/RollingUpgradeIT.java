@@ -205,7 +205,8 @@ class RollingUpgradeIT {
         restart(rig, 1, next);
         restart(rig, 2, next);
         senders.awaitProgress();
-        // A restarted node gets its logs back over several windows.
+        // A restarted node gets its logs back over several windows, as its handicap falls.
+        eventually(() -> assertThat(rig.status().nodes()).allMatch(node -> node.handicap() == 0));
         rig.awaitWhole();
         assertThat(Cli.ok("status", "--url", url).out())
             .contains("format " + FORMAT)
