@@ -54,6 +54,7 @@ To put it last took it out of a line of three altogether, and then nobody reliev
 At 12 M/s the clients' moves in a run fell from 25,097 to 14,308, and their repeated batches from 40,796 to 20,376. A node says after 100 to 150 ms that it holds a batch, where it took 150 to 200.
 
 **The gathering.** The publisher could see a claim before the claimant did. The heir then passed the request on to the dead owner, and sat out the whole wait. The parts were ready at 488 ms, and gathered at 823.
+Across a split network, a detour that had reached the owner was followed by another direct try, which left a late part unasked for up to 800 ms. The publisher now keeps a way that has led to the owner.
 
 **The result's append.** The logs of results and summaries write once a window, so they found the dead member only with that entry: 50 ms for the summary and 100 for the result. Probes had known it for long.
 

@@ -234,8 +234,8 @@ public final class WindowCollector {
     (loop.nowMs() >= bypassedMs
             ? NodeFold.directErrands(direct, view)
             : NodeFold.errandsFor(direct, view))
-        .forEach(this::send);
-    NodeFold.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
+        .forEach(errand -> send(errand, false));
+    NodeFold.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view), true));
     if (large.isEmpty()) {
       hedge.pursue(missing.keySet(), group -> !searchOf(group).relayed);
     } else if (largeFetch == null) {
@@ -327,7 +327,7 @@ public final class WindowCollector {
     return new Errand(way, errand.groups());
   }
 
-  private void send(Errand errand) {
+  private void send(Errand errand, boolean detour) {
     long sentMs = loop.nowMs();
     long heldMs = beyondGrace(waitFor(errand));
     boolean relayed = isRelayed(errand);
@@ -349,6 +349,9 @@ public final class WindowCollector {
             return;
           }
           noteAdvancing(reply.advancing());
+          if (detour) {
+            reply.advancing().forEach(group -> keepWay(searchOf(group), errand.node()));
+          }
           // A standby may be quicker, so this puts no hedge off.
           onProgress.accept(reply.rebuilding());
           reply.deferred().forEach(group -> searchOf(group).deferred = true);
@@ -364,6 +367,14 @@ public final class WindowCollector {
             askAgainSoon(errand, sentMs, heldMs, false);
           }
         });
+  }
+
+  /**
+   * It leads to the owner. To try the direct one again would leave the part unasked for a while.
+   */
+  private static void keepWay(Search search, Member way) {
+    search.ways.remove(way.id());
+    search.unanswered = 1;
   }
 
   private boolean isRelayed(Errand errand) {
