@@ -2,7 +2,7 @@
 
 Status: a review. It found no loss of saved data. Some checks had been eased, and four cases that were terms of the guarantees are merely costly.
 
-The reviewer wrote none of the changes, and read from d1769a5a to 71e3e932. Nothing was run on real clusters.
+The reviewer wrote none of the changes, and read the changes to existing tests from d1769a5a to 1dc2ccac, and the product's code up to 71e3e932. Nothing was run on real clusters.
 
 ## Tests that were eased
 
@@ -11,7 +11,7 @@ The reviewer wrote none of the changes, and read from d1769a5a to 71e3e932. Noth
 | Three scenarios of balancing, now in `LateOwnerScenariosTest` | They ended by demanding that no log moves, and then only that no owner calls itself late. On machines that differ threefold, a slow one could have four logs, where it had three. | The limit of three is back, and the equally full machines move nothing again. The other two failed the old check by one move each, which they are now allowed: a node that has shown room earns a log back. The hot groups also need 32 senders now, and had 24 in their first rewriting. |
 | `OverloadScenariosTest`, processors that have just filled | The scenario gave the nodes an earlier sign of contention. | Restored. It passes without that sign. |
 | `LogScanTest` | Its log had names that one entry spelt and later ones used. With the dictionary gone, every batch spelt all names, and no list took its place. | Restored with twelve lists. It passes, and fails if a filter keeps the rank from an earlier list. |
-| `RollingUpgradeIT` | It asked for the status once, just after two restarts, and now retries. | Left so, since a restarted node gets its logs back over several windows by design. But `magpie status` can fail during those moves, and an operator's script will see that too. |
+| `RollingUpgradeIT` | It asked for the status once, just after two restarts, and then retried. | It asks only once, as before, but first waits until the logs are back, which by design takes several windows now. `magpie status` can fail during those moves, and an operator's script will see that too. |
 | `CutShortJudge` | A complete window next to a missing batch may be marked on the usual seeds too. | Accepted. The documented rule demands that mark. The excuse now needs the model's own record to show it, and an unmarked window in that state is a failure. |
 | `audit/late.py` | A mark on a merchant's history is excused as if every redated event of the point were that merchant's. | Left so. The old judge forbids marks that the product now makes on purpose. But the product subtracts only the merchant's own and the unnamed ones, so the judge excuses more than it needs to. |
 
@@ -25,6 +25,7 @@ These changes are no easing:
 - A simulated source sends form 6 in two tries of three, and keeps long names in rows, so floods weigh what they did. It never uses a list: only `ListedSender` does, in two classes of scenarios, and in none of the 2,000 seeds.
 - `ColumnsTest` and `BatchCursorTest` went with their classes. `EntryReaderTest` has their scenarios and limits, except those about the dictionary's own slots and the listing of slow events. The limit on a flood's bytes is checked only for format 11.
 - The nemesis and `PlacementTest` lost the weights with their mechanism. Hot groups now part only once they make their owner late.
+- Two scenarios of late owners and one of failing recoveries got more load or more nodes, and three planted bugs got a new scenario. None checks less.
 - The torture's judge of marks and `SpanUpgradeIT` are stricter.
 
 ## The risky changes
@@ -69,4 +70,4 @@ The slow link has none, since it needs the new field first.
 
 Skimmed: the changes to the closing rule, to the storage's buffers and recent entries, and to scans and replays; the model's new parser; and the Python and Node clients' sending loops, encoders and courier.
 
-Not read: the Java codec of form 6, `summary.view`, the new placement and takeover, the port's intervals and gate, and most new test classes.
+Not read: the Java codec of form 6, `summary.view`, the new placement and takeover, the port's intervals and gate, the audit's new drills, and most new test classes.
