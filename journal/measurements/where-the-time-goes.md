@@ -62,3 +62,27 @@ The test of speed at the start did not find them: both were faster than the medi
 In that overload the last machines were mostly those with seven to ten groups, so they had more work.
 
 So, in order: move work off a late machine within a window; send fewer packets for each batch; divide credit so that a backlog is not sent twice; and make events smaller.
+
+## With form 6, standbys that follow, and late owners
+
+Each run had fresh VMs, the same shape and the same steps. The answers of these two were not replayed. Times are the results' in seconds, for each window of a step.
+
+| Build | 18 M/s | 37.5 M/s | 75 M/s | Saved at 150 M/s | A server's cores at 75 and 112 M/s | Taken by the hosts |
+|---|---|---|---|--:|---|--:|
+| Before (above) | 1.7, 1.6, 1.4 | 1.5, 1.7, 1.9 | 1.6 to 15 | 92 to 106 M | 2.5 to 3.0; 3.0 | 0.3 to 0.5 |
+| d60cd222, seed 6602 | 3.3, 1.8, 1.4 | 4.9, 10.9, 8.1 | 22 to 49 | 118 to 144 M | 2.3 to 2.7; 2.6 | 0.4 to 0.7 |
+| 8a93c7c7, seed 6603 | 2.0, 1.8, 1.7 | 2.7, 1.4, 1.7 | 5.5 to 22 | 130 to 138 M | 2.0 to 2.5; 2.4 | 0.4 to 0.5 |
+
+**The first of them was worse than doing nothing,** although it had passed every test and every run on one host. Three mechanisms fed each other:
+
+- A node gave up half of its logs once its batches had waited 100 ms, which is ordinary on these machines in any close. The logs went to one or two partners, whose batches then waited. There were 56 such sheds and about 300 moves.
+  A move is dear here, since some 390 clients are forwarded and then reconnect, and a new standby replays. [What changed](../decisions/failover/late-owners.md) left 5 sheds and 35 moves in the next run's first 90 s.
+- Standbys claimed a log after 300 ms of silence, and busy VMs are silent for that long. They now [hurry only where replies have been quick](../decisions/failover/quick-takeover.md).
+- Each client rebuilt its list at each of sixteen pieces, so some of the senders' machines were full.
+
+**In the second, the last ones were waiting for others.** Half of the machines closed within 0.1 s of nine tenths, at 0.6 to 1.4 s and later at 3.5 s, with over a core idle. That is the mark of senders that all groups wait for.
+Each sender's machine ran 2,083 clients with 256 different lists, and the busiest used 3.1 of its 3.3 cores even at 18 M/s. So that run measured the load generator.
+
+## Do the servers hold when the senders have room?
+
+Only forty machines can say, since the tail is a matter of their number. This run has the same servers, and forty senders with eight cores each. Its answers are replayed.
