@@ -18,6 +18,7 @@
 - [A group's code in eight packages](decisions/code/group-packages.md): in force. The server's folders follow an event's path, a group's retries, spans and senders are three packages side by side, and a test holds the directions.
 - [The server's folders](decisions/code/layout.md): in force. Contracts apart from what fulfils them, one job to a folder, and a test for both.
 - [One quota and one warm-up](decisions/code/one-quota-one-warm-up.md): in force. The API's limiters are one `Quota` and one `WarmUp` drives all warming; limiters with other rules stay apart, and the sample window stays.
+- [Paying for new lines](decisions/code/paying-for-lines.md): in force. The server is below its limit mostly because code moved to other modules. Little could be deleted without a change in behaviour.
 - [Repeats outside the server](decisions/code/repeats.md): in force. Merged within a module; kept where a checker must stand apart.
 - [Shorter documents](decisions/code/shorter-documents.md): in force. The manual has today's behaviour and the main arguments. Rare rules and old runs are in the five entries below.
 
@@ -28,17 +29,18 @@
 - [What a node may do when there are a thousand](decisions/failover/crowds.md): in force. Use trees worked out from the view, and pause longer as the cluster grows.
 - [Warming up a first takeover](decisions/failover/first-takeover.md): partly overturned. Nodes still rehearse a fence. Following replaced the rehearsed replay, and the voters' leader is no longer the first heir.
 - [The first standby follows the log](decisions/failover/follow-by-default.md): in force. It follows its own copy all the time, and rests while a result is due.
+- [Work follows capacity](decisions/failover/late-owners.md): in force. A node that finds itself late gives half of its logs to their standbys, and earns them back one window at a time.
 - [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
 - [Sharing by machine, and not outgrowing the groups](decisions/failover/placing-by-machine.md): in force. Share by machine. `setup` chooses the groups, and `status` warns.
-- [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goal of 0.6 s is met at 3 M events/s; those of 0.7 s at 12 M and 1 s at 20 M are not.
-- [The slowest machine set the limit](decisions/failover/slow-machines.md): partly overturned. The slowest set the limit, so busy machines get a handicap. Later: Handicaps are now planned all at once.
+- [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goals of 0.6 s at 3 M events/s, 0.7 s at 12 M and 1 s at 20 M are missed in the worst fault, which is mostly the first.
+- [The slowest machine set the limit](decisions/failover/slow-machines.md): overturned. The slowest set the limit, so busy machines got a handicap. Later: A node gives logs away when it is late.
 - [When a standby replays](decisions/failover/standbys.md): overturned. The first standby now follows the log. Before that it began at 0.3 s of silence, and One detector replaced the other rules.
 - [A restarted cluster serves its groups before it takes its senders](decisions/failover/start-gate.md): in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed.
 - [Who takes over, and when](decisions/failover/takeover.md): partly overturned. A standby, after 0.6 s of silence that a witness confirms. Later: It now replays before it claims, and the clock has new rules.
 - [Four trials before the redesign](decisions/failover/trials.md): in force. Save CPU first, and then make takeovers cheap. Raft costs more, and loses data to an old disk.
 - [A thousand nodes were slow because they woke so often](decisions/failover/wake-ups.md): in force. They woke too often. Beyond 128 members the beat is 50 ms.
-- [Placing groups by load](decisions/failover/weighted-placement.md): in force. By weights that one node writes, seldom.
+- [Placing groups by load](decisions/failover/weighted-placement.md): overturned. By weights that one node wrote, seldom. Later: A node gives logs away when it is late, and there are no weights.
 - [Where a takeover spends its time](decisions/failover/where-a-takeover-spends-its-time.md): in force. The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs. Later: the first standby follows.
 
 ## decisions/history
@@ -55,9 +57,10 @@
 
 ## decisions/ingest
 
+- [Clients aim at every other flush](decisions/ingest/aiming-at-the-beat.md): in force. The Java client sends 15 ms ahead of a beat of 100 ms, and groups leave out the flush between. Its first version saved 6 to 12% of the CPU and 13% of the packets while nodes had room, and little on full ones.
 - [One beat, fewer threads, and a rehearsal](decisions/ingest/beat-and-warm-up.md): partly overturned. One beat for the cluster, and a rehearsal at the start. Later: Large clusters beat more slowly, and real events end the rehearsal.
 - [Entries by columns](decisions/ingest/columns.md): partly overturned. An entry holds its events by field, and each merchant once. Later: Older data is now refused, and the columns are planes of bytes.
-- [What a batch costs, on both sides of the socket](decisions/ingest/cost-of-a-batch.md): in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often.
+- [What a batch costs, on both sides of the socket](decisions/ingest/cost-of-a-batch.md): in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. Later: the client does aim at the beat.
 - [Fewer bytes and fewer wake-ups](decisions/ingest/cost.md): partly overturned. Zstandard, a 20 ms beat, and sockets in rounds. Later: Entries are now by columns, on one slower beat.
 - [A dictionary for each run of entries, and columns from the clients](decisions/ingest/dictionary.md): overturned. A bounded dictionary for each run of entries, and columns from the clients. Later: Clients encode against their group's list, and the log holds those bytes.
 - [How an event carries a flag](decisions/ingest/event-flags.md): in force. By a byte for each event, which a batch or an entry has only if one is set.
@@ -68,7 +71,8 @@
 - [The key, and how many shards share a log](decisions/ingest/key-and-groups.md): partly overturned. The merchant salted by the source; 16 shards to a log. Later: A log for each node is hardly cheaper.
 - [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
-- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force.
+- [A port that falls behind asks for fewer batches](decisions/ingest/longer-intervals.md): in force. Each thread of the port doubles the interval up to 4 s while it is behind and has over 2,000 connections. One core then carries 16,000 sources. Four nodes on two cores with 20,000 still collapse.
+- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes.
 - [The budgets of a node](decisions/ingest/memory-budgets.md): in force. Most have a budget. The sum fits a small node since readers borrow from the groups.
 - [The server's cost for each event](decisions/ingest/one-pass.md): partly overturned. Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. Later: Entries now share a dictionary.
 - [When processors run short](decisions/ingest/overload.md): partly overturned. Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. Later: Overload no longer moves logs.
@@ -131,6 +135,7 @@
 - [Four copies, and telling two versions of an entry apart](decisions/storage/four-copies.md): partly overturned. Four copies with receipts at three, entries chained by their checksums, and reads with proof. Later: Four machines now keep four too.
 - [Files for each ledger, in place of BookKeeper's store](decisions/storage/ledger-files.md): partly overturned. Two plain files for each ledger below BookKeeper's journal, and no compaction. Later: Events now stay in the journal's files.
 - [A storage node with an old disk](decisions/storage/old-disk-storage.md): in force. Believe its "no" only for ledgers made since it started.
+- [A standby reads from memory](decisions/storage/recent-entries.md): in force. The local bookie keeps a followed ledger's newest entries, which with a second change saved 6% of the nodes' CPU. One pool of buffers replaced two.
 - [Which deployments outvote a machine that goes back](decisions/storage/resumes-by-deployment.md): partly overturned. Four machines keep four copies, and five in three zones need all three. Later: `copies = 3` takes all three too.
 - [A slow disk is left by changing a segment's members](decisions/storage/slow-disks.md): in force. The writer compares each with the fastest, and rolls over to others. The log keeps its owner.
 - [One machine more than the quorum](decisions/storage/spare-copy.md): in force. Only if the other machines are away. A receipt now waits for a last member that keeps pace, or for a fifth machine.
@@ -190,7 +195,7 @@
 - [One closing rule](decisions/windows/closing-rule.md): in force. By one rule of five sentences. No deadline of a result cuts it short.
 - [`cut_short` follows from recorded facts](decisions/windows/cut-short-from-facts.md): in force. A window is marked when senders with over 1% of the recent events have not affirmed it, and nothing estimates a sender's habits.
 - [The rule for late events](decisions/windows/late-events.md): partly overturned. Into the oldest open window, and its receipt says so. Later: The grace is no longer given again after a takeover.
-- [A small sender that surges while it is missing](decisions/windows/small-senders-that-surge.md): in force. The rule for `cut_short` stays, and the fault model states the runs that no rule tells apart. Nobody has tried to break those arguments yet.
+- [A small sender that surges while it is missing](decisions/windows/small-senders-that-surge.md): in force for the rule, which stays. A review found three of the four cases merely costly, and they are known issues now.
 - [Waiting for OpenTelemetry's exporters](decisions/windows/waiting-for-exporters.md): in force. While the cluster takes spans, its grace is at least six seconds.
 - [When does a window close?](decisions/windows/watermarks.md): partly overturned. When its senders are done, but for 0.1% of its events; and late if Magpie held them up. Later: One rule replaced its holds. Later: The 0.1% is gone.
 
@@ -204,6 +209,7 @@
 
 ## measurements
 
+- [Where a batch and an idle node spend their time](measurements/a-batch-and-an-idle-node.md): a measurement. The kernel has over half of a batch, and an idle node's cost is spread over thirty threads. No single step gains much, so most of the planned ones were not built.
 - [A backlog while the cores were idle](measurements/backlog-with-idle-cores.md): a measurement. The shared disk, credit's limit and the cold start.
 - [No option makes the compilers cheaper for nothing](measurements/compilers.md): a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout.
 - [What the fixes of 0.5.0 cost in speed](measurements/cost-of-the-fixes-0-5.md): a measurement. Results come about 0.02 s later, for a few percent more CPU.
@@ -243,6 +249,7 @@
 - [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An outside check of the promises of 0.6](reviews/outside-check-of-promises-0-6.md): a review. Four runs with 31 faults and 8.4 million events showed no lost or doubled event, no false bound and no changed result, and deliberate changes of 0.6 explain every complaint of the checker.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.
+- [Review of form 6, pinned counts and late owners](reviews/review-of-form-6-and-late-owners.md): a review. It found no loss of saved data. Some checks had been eased, and four cases that were terms of the guarantees are merely costly.
 - [A third review of the changed tests, promises and proofs](reviews/review-of-later-tests-0-5.md): a review. Two tests had been eased, and were restored. One proof holds only for four machines.
 - [A review of the tests that 0.5 replaced](reviews/review-of-replaced-tests-0-5.md): a review. Most were. It names the others, and what was done about them.
 - [Review of the tests that 0.6 replaced](reviews/review-of-replaced-tests-0-6.md): a review. Three checks had been eased and several scenarios lost, and they are restored; five terms claimed more than is true; 0.5.0 reads the stored baseline rightly.
@@ -973,6 +980,7 @@
 
 ## bugs/0.6/testing
 
+- [The simulation's judge called a true mark false](bugs/0.6/testing/judge-calls-a-true-mark-false.md)
 - [The torture's judge of marks did not know a sender's own faults](bugs/0.6/testing/torture-judge-ignores-held-senders.md)
 
 ## bugs/0.6/voters
@@ -991,6 +999,7 @@
 - [A sender that was refused, and then ends properly, marks a minute of whole windows](bugs/0.6/windows/refused-leaver-marks-minute.md)
 - [A stranded worker with a shared name was excused after a spike, or during an upgrade](bugs/0.6/windows/shared-name-excused.md)
 - [With a long grace, a short wait marked every open window](bugs/0.6/windows/short-wait-marks-open-windows.md)
+- [A sender that had fallen seconds behind held every window for as long as logs moved](bugs/0.6/windows/slow-sender-stays-punctual.md)
 - [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/0.6/windows/unfinalized-marks-minute.md)
 
 ## bugs/open
