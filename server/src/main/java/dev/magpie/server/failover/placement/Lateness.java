@@ -102,6 +102,7 @@ public final class Lateness {
   private List<Member> partners = List.of();
   private long groups;
   private long probeCount;
+  private long quickProbes;
   private long probedMs;
   private boolean probing;
   private long tickedMs;
@@ -230,6 +231,7 @@ public final class Lateness {
     boolean atTheClose = sinceEndMs < CLOSE * context.layout().windowMs();
     probes[(int) (probeCount++ % PROBES)] = Math.min(MOST_MS, ms) / (atTheClose ? 2 : 1);
     sinceResult.accept(ms);
+    quickProbes = ms < SHORT_MS ? quickProbes + 1 : 0;
     heldMs += ms < SHORT_MS ? 0 : Math.min(ms, LATE_PARTS_MS / 4);
     longSinceMs = waitMs() < LATE_MS ? Long.MAX_VALUE : Math.min(longSinceMs, loop.nowMs());
   }
@@ -277,6 +279,10 @@ public final class Lateness {
    * nodes that are all equally overloaded move nothing.
    */
   boolean isLate(boolean resultIsNew) {
+    // The mean outlasts its cause by a second.
+    if (quickProbes >= PROBES / 3 && !heldPartsUp) {
+      return false;
+    }
     // Its other parts may still be on their way, and a move would throw them away.
     if (waitMs() < LATE_MS && !resultIsNew) {
       return false;
