@@ -19,6 +19,8 @@ The busy merchants changed every six windows, and of five such spells one was a 
 | E | 1dc2ccac | 14 | four groups, and two more heavy sessions | five pauses, two kills, a CPU quota, a stop, regions retired twice | 1,629,286 | 26 |
 
 D and E were the drill `lists` with those settings and faults, and without the restore. D failed the drill's demand that lists be used, as it had to, and nothing else.
+A was then repeated at affda903 with the seed 15, and kept every promise for 1,154,373 events. The counts below leave that run out.
+The three libraries' frames were read on the wire in it: 141 of 222 from Java, 103 of 179 from Python and 153 of 170 from Node used a list.
 
 ## The verdicts
 
@@ -40,6 +42,7 @@ All were kept. A case of an event is a distinct event, so equal ones count as on
 
 Without a cluster, 60,000 sound and altered batches went to `Batch.parse`. It took 24,939, and read each as the audit does. It refused no sound one, and threw nothing but refusals.
 [audit/test_form6.py](../../audit/test_form6.py) tells 19 lies to the new judges, and each is caught.
+Two bugs were also planted in the server, together: nodes offered any token's list, and owners took any token's. The drill with two tokens then broke P159, P161 and P162.
 
 ## Can a stranger write a client?
 
