@@ -246,6 +246,7 @@
 - [Every change in version 0.3.0](reviews/changes-in-0-3.md): a review. Every change, with its new fields and files.
 - [What goes wrong elsewhere](reviews/complaints-about-other-systems.md): a review. Nine kinds of fault, each with the tests that rule it out here.
 - [The last outside checks of 0.5](reviews/last-outside-checks-0-5.md): a review. Their recorded runs, what held, what was seen and not traced, and what was not tried.
+- [An outside check of form 6](reviews/outside-check-of-form-6.md): a review. Five runs with 7.5 million events, under kills, pauses and an upgrade, showed no lost or doubled event, no false bound, and no name in another token's list.
 - [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An outside check of the promises of 0.6](reviews/outside-check-of-promises-0-6.md): a review. Four runs with 31 faults and 8.4 million events showed no lost or doubled event, no false bound and no changed result, and deliberate changes of 0.6 explain every complaint of the checker.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.

@@ -86,3 +86,37 @@ Each sender's machine ran 2,083 clients with 256 different lists, and the busies
 ## Do the servers hold when the senders have room?
 
 Only forty machines can say, since the tail is a matter of their number. This run has the same servers, and forty senders with eight cores each. Its answers are replayed.
+
+This is 37cda437 with seed 6604, one run. The first three columns are each step's last window. The limit is still 0.08 s.
+
+| | 37.5 M/s | 75 M/s | 112 M/s | 150 M/s, the first |
+|---|---|---|---|---|
+| Saved a second | all | all | all, with a backlog | 131 M; later 134 to 139 |
+| Closed: half, 90%, the last | 0.16, 0.23, 0.34 | 0.18, 0.25, 0.41 | 0.35, 8.0, 16 | 0.72, 11, 24 |
+| Sealed | 0.26, 0.35, 0.44 | 0.26, 0.38, 0.57 | 0.48, 11, 23 | 1.0, 12, 26 |
+| Summarised | 0.27, 0.37, 0.44 | 0.27, 0.38, 0.60 | 0.48, 11, 23 | 1.1, 12, 26 |
+| Gathered; merged | 0.76; 0.91 | 0.72; 0.91 | 23; 24 | 26; 26 |
+| **Shown** | **0.94**, 0.95, 0.96 | **0.95**, 0.96, 0.96 | **24** | **26** |
+| The step's earlier results | 1.29, 1.10 | 2.98, 2.05, 6.19, 2.41, 0.85 | 14, 24 | later 28 to 34, and two not within 28 |
+| Receipts: typical, slowest 1% | 0.07, 0.13 | 0.07, 0.14 | 0.09, 5.0 | 0.19, 5.5 |
+| Cores until 90%: computing | 1.11 | 1.04 | 0.89 | 1.05 |
+| system calls; tunnels and kernel | 0.37; 1.22 | 0.38; 1.37 | 0.39; 1.36 | 0.45; 1.37 |
+| disk; the host; idle | 0.03; 0.44; 0.81 | 0.03; 0.27; 0.89 | 0.05; 0.31; 0.99 | 0.05; 0.43; 0.63 |
+
+The cores are means over each step's last three windows, and at 150 M/s over its first three. At 18 M/s, on cold nodes, the results came after 1.4, 2.0 and 6.4 s.
+
+**The best windows are twelve times the limit, and the target is missed.** No step held by [the rule](forty-machines.md#the-question): at 75 M/s the last two results came within a second, but the first of them had receipts of 0.75 s at p99.
+
+- **Up to the 90%, machines are busy, and sending is still the larger half.** Tunnels, kernel and system calls take 1.5 cores over a whole window at 75 M/s, and 1.3 at half that. Form 6 took about a third off the bytes, but the packets are nearly as many.
+- **A good window spends a third to a half of its time after the last part is ready:** 0.1 to 0.3 s until the publisher has all, and 0.15 to 0.2 s to rank and merge.
+- **Every bad window is a tail.** In each of the four at 75 M/s, half of the machines were done within 0.5 s. Two had a last machine that was full and lost 0.7 to 1.2 cores to its host.
+  In the other two it had a core idle, and logs had moved in the seconds before, so it probably waited for senders that were still changing nodes. That is not traced.
+- **A step in the rate still starts a fight.** At 112 M/s the median machine closed within 0.9 s and a core was idle, while a few machines with eight to ten groups were 20 s behind. The whole run had 37 takeovers of live owners, and 42 planned moves.
+
+## What stands in the way
+
+1. **A move is too dear.** It should cost the heir no replay and the senders no wait, or be made only early in a window.
+2. **A machine that has fallen behind stays there,** though others are idle. Since the cascade, few may shed and an heir takes little, and takeovers of live owners then add logs to machines that are full.
+3. **Packets.** Each batch still takes more than two, and a machine's six or seven logs each send their own.
+4. **The close is a burst** in which 2,500 sources send at once. Senders that spread their last batch over the 100 ms before the end would leave only a watermark for the burst.
+5. **The compilers** take 0.2 to 0.5 cores in the closes of the first minute and a half.
