@@ -228,6 +228,7 @@
 - [What the roll call costs](measurements/roll-call-cost.md): a measurement. Its cost for a node grows with the cluster, but is small at 40 nodes. Not changed.
 - [The runs of 0.2 on many machines](measurements/runs-on-many-machines.md): a measurement. 100 M events a second; a machine among 40 carried 62% of one among five.
 - [New seeds before the release of 0.3.0](measurements/seeds-before-the-release.md): a measurement. Five had late results: two from open bugs, and three because the check is stricter than the rules.
+- [Form 6 and standbys that follow, against 0.5.0](measurements/speed-of-form-6-and-standbys.md): a measurement. A failure costs a quarter of the time that it did. The CPU is unchanged, where it should have halved.
 - [What the cheaper parts add up to](measurements/speed-of-the-merged-code.md): a measurement. A failure at peak costs about a third of the time. No gain in CPU at the reference load, and a backlog at five times that.
 - [What is left of a takeover, and why a patient compiler does not cure it](measurements/takeover-and-the-compilers.md): a measurement. The timeout, the wait for senders, and a replay that lacks a processor. A low priority for the JIT gains too little.
 - [From a crash of all until the nodes have joined](measurements/time-to-join.md): a measurement. In cold code and the JIT, and not in waits of the voters.

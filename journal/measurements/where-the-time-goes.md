@@ -113,6 +113,9 @@ The cores are means over each step's last three windows, and at 150 M/s over its
   In the other two it had a core idle, and logs had moved in the seconds before, so it probably waited for senders that were still changing nodes. That is not traced.
 - **A step in the rate still starts a fight.** At 112 M/s the median machine closed within 0.9 s and a core was idle, while a few machines with eight to ten groups were 20 s behind. The whole run had 37 takeovers of live owners, and 42 planned moves.
 
+The replay had each of the 18.5 billion acknowledged events once, in its receipt's window, and the bounds of all 27 results held. 3.1% were redated, nearly all in the overload.
+**The judge's verdict is still a failure.** The three windows after the load had ended were marked `cut_short` although they lacked nothing, and no fault had been injected. Senders were then up to a minute behind, so the marks are probably right by the rule. That is not traced.
+
 ## What stands in the way
 
 1. **A move is too dear.** It should cost the heir no replay and the senders no wait, or be made only early in a window.
