@@ -27,6 +27,18 @@ The whole machine used 28% more CPU than with 0.5.0, so the clients' encoding ag
 
 Standbys have read from memory since that build, and clients make their lists more cheaply.
 
+## One slow machine (28bdb33a)
+
+Five nodes had one core each, with 5 M events a second from 3,000 sources. One owner ran for only 0.35 of each 100 ms. The goal is 1.5 s for the first window, and 1 s after it. One run of three met it.
+
+| Run | 0.5.0: results, s | Most redated | Host | Now: results, s | Most redated | Host |
+|---|---|--:|--:|---|--:|--:|
+| 1 | 3.72, 0.58, 0.62, 0.71, 0.48 | 0 | 55 | 9.90, 6.08, 0.60, 0.46, 0.92 | 8.9% | 99 |
+| 2 | 3.97, 6.55, 4.73, 12.33, 7.64 | 9.2% | 4.1 | 0.56, 0.51, 0.78, 0.46, 0.72 | 0 | 28 |
+| 3 | 5.40, 7.62, 7.05, 5.35, 8.97 | 15% | 24 | 2.06, 0.63, 0.58, 0.57, 0.63 | 0 | 1.2 |
+
+The 9.9 s is not traced.
+
 ## A stall that seemed longer than it was
 
 After these runs, a scenario in which the publisher stalls for 1.1 s in a long backlog began to fail, since an unrelated change had shifted its random draws. One heartbeat came late, and a standby counted that silence as more of the stall.

@@ -9,6 +9,7 @@ import dev.magpie.client.Outcome;
 import dev.magpie.client.http.Keyring;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.lab.traffic.Traffic;
+import dev.magpie.protocol.Batch;
 import dev.magpie.server.contracts.cluster.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class Senders implements AutoCloseable {
                   (batch, outcome) -> {
                     if (outcome instanceof Outcome.Saved saved) {
                       rig.receipts.add(batch.id(), batch.decode().events(), saved.receipt());
-                    } else {
+                    } else if (!isEncodedAgain(outcome)) {
                       troubles.add(batch.id() + ": " + outcome);
                     }
                   })
@@ -60,6 +61,12 @@ final class Senders implements AutoCloseable {
 
   Senders(Rig rig) {
     this(rig, 2000);
+  }
+
+  /** A list may be retired at any time. The events still need receipts, and the audit sees them. */
+  private static boolean isEncodedAgain(Outcome outcome) {
+    return outcome instanceof Outcome.Split split
+        && Batch.WITHDRAWN_LIST.equals(split.refusal().field());
   }
 
   /** Waits until all that was recorded so far is saved, and a later window is published. */
