@@ -45,7 +45,7 @@ public final class Doubts {
 
   /** Not thread-safe. */
   public static final class Recorder {
-    private final Doubts soFar = new Doubts();
+    private Doubts soFar = new Doubts();
 
     public void add(String region, String merchant, String source) {
       soFar.add(region, merchant, source);
@@ -58,6 +58,15 @@ public final class Doubts {
 
     public Doubts summarize() {
       return sum(List.of(soFar));
+    }
+
+    void writeTo(WireWriter out) {
+      out.writeFlag(soFar.total() > 0);
+      soFar.writeTo(out);
+    }
+
+    void load(WireReader in) {
+      soFar = in.readFlag() ? readFrom(in) : new Doubts();
     }
   }
 

@@ -5,6 +5,8 @@ import dev.magpie.summary.counter.KeyList;
 import dev.magpie.summary.counter.RowCounts;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -103,6 +105,24 @@ public final class GroupFold {
   public int likelyBytesFor(String region, int newRegionBytes) {
     LatencyRecorder known = shared.get(region);
     return known == null ? newRegionBytes : known.likelyBytesPerValue();
+  }
+
+  /** Writes the state of those regions' recorders. */
+  void writeTo(WireWriter out) {
+    out.writeVarint(regionsWithCells);
+    out.writeVarint(shared.size());
+    shared.forEach(
+        (name, recorder) -> {
+          out.writeString(name);
+          recorder.writeTo(out);
+        });
+  }
+
+  void load(WireReader in) {
+    regionsWithCells = in.readInt("the number of regions with cells", 0, Integer.MAX_VALUE);
+    for (int left = in.readCount("the number of regions", 1); left > 0; left--) {
+      region(in.readString()).load(in);
+    }
   }
 
   /** Gives up a region's latencies. The group can then no longer be sealed. */

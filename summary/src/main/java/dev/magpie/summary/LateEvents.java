@@ -121,6 +121,15 @@ public record LateEvents(
       return late.heapBytes() + namedBytes;
     }
 
+    /** Makes an empty recorder go on as the one would whose summary this is. */
+    public void load(LateEvents soFar) {
+      soFar.late.forEach(late::add);
+      named.putAll(soFar.named);
+      namedBytes = named.keySet().stream().mapToLong(LateEvents::heapBytesOf).sum();
+      tooLate = soFar.tooLate;
+      early = soFar.early;
+    }
+
     public LateEvents summarize() {
       return new LateEvents(
           0,

@@ -4,6 +4,8 @@ import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SuspectRecorder;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -107,6 +109,36 @@ public final class RegionTallies {
   public void forget(String region) {
     regions.remove(region);
     fold.forget(region);
+  }
+
+  /**
+   * Writes all its state, with that of the latencies, suspects and doubts that it was made with.
+   * Recording goes on as if this had not been called.
+   */
+  public void writeTo(WireWriter out) {
+    release();
+    fold.writeTo(out);
+    suspects.writeTo(out);
+    doubts.writeTo(out);
+    out.writeVarint(sampled);
+    out.writeVarint(regions.size());
+    for (Region region : regions.values()) {
+      out.writeString(region.name);
+      out.writeVarint(region.slowUs);
+      out.writeVarint(region.failed);
+    }
+  }
+
+  /** Makes empty tallies go on exactly as those would that wrote this. */
+  public void load(WireReader in) {
+    fold.load(in);
+    suspects.load(in);
+    doubts.load(in);
+    sampled = in.readVarint();
+    for (int left = in.readCount("the number of regions", 3); left > 0; left--) {
+      Region region = region(in.readString(), name -> in.readVarint());
+      region.failed = in.readVarint();
+    }
   }
 
   public long sampled() {

@@ -1,5 +1,7 @@
 package dev.magpie.summary.counter;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -332,6 +334,23 @@ public final class CounterTable {
    */
   public static long bytesForKeys(long keys, long keyBytes) {
     return 190 * keys + 5 * keyBytes / 2;
+  }
+
+  /** Writes all its state, but for the pinned keys. No count may wait in a queue. */
+  public void writeTo(WireWriter out) {
+    out.writeVarint(total);
+    store.writeTo(out);
+    floors.writeTo(out);
+    out.writeLongs(missed, isExact() ? 0 : size());
+  }
+
+  /** Makes an empty table go on exactly as the one would that wrote this. */
+  public void load(WireReader in) {
+    total = in.readVarint();
+    store.load(in);
+    floors.load(in);
+    missed = new long[isExact() ? 0 : capacity];
+    in.readLongs(missed, isExact() ? 0 : size());
   }
 
   private boolean isExact() {

@@ -1,5 +1,8 @@
 package dev.magpie.summary.counter;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+
 /**
  * Remembers how often a key that is not in the table can have been seen.
  *
@@ -65,6 +68,16 @@ final class Floors {
 
   int maxMemoryBytes() {
     return cellCount;
+  }
+
+  void writeTo(WireWriter out) {
+    out.writeVarint(highest);
+    out.writeBytes(cells, 0, cells.length);
+  }
+
+  void load(WireReader in) {
+    highest = in.readVarint();
+    cells = in.readBytes(highest == 0 ? 0 : cellCount);
   }
 
   private int cell(int hash) {

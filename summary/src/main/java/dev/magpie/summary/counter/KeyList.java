@@ -104,6 +104,11 @@ public final class KeyList {
     }
   }
 
+  /** What it was made from. */
+  public Keys source() {
+    return keys;
+  }
+
   /** Among how many its keys were placed. */
   public int columns() {
     return indexes.length;

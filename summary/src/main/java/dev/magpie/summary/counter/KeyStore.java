@@ -1,5 +1,7 @@
 package dev.magpie.summary.counter;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -278,6 +280,33 @@ final class KeyStore {
 
   private int roomAfter(int room) {
     return Math.min(capacity, Math.max(FIRST_ROOM, 4 * room));
+  }
+
+  /** With the arrays' sizes, by which memory is charged. The index depends on the process. */
+  void writeTo(WireWriter out) {
+    out.writeVarint(room());
+    out.writeVarint(size);
+    out.writeLongs(entries, size * STRIDE);
+    out.writeVarint(tails.length);
+    out.writeVarint(tailsUsed);
+    out.writeLongs(tails, tailsUsed);
+    out.writeVarint(tailStarts.length);
+    out.writeInts(tailStarts, Math.min(size, tailStarts.length));
+  }
+
+  void load(WireReader in) {
+    int room = in.readInt("a table's room", 0, capacity);
+    entries = new long[room * STRIDE];
+    size = in.readInt("a table's size", 0, room);
+    in.readLongs(entries, size * STRIDE);
+    tails = new long[in.readInt("the room for tails", 0, tailCapacity)];
+    tailsUsed = in.readInt("the length of the tails", 0, tails.length);
+    in.readLongs(tails, tailsUsed);
+    tailStarts = new int[in.readInt("the number of tails", 0, room)];
+    in.readInts(tailStarts, Math.min(size, tailStarts.length));
+
+    index = new int[room == 0 ? 1 : slotsFor(room)];
+    linkAll();
   }
 
   private void linkAll() {

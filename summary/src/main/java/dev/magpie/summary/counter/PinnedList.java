@@ -1,5 +1,7 @@
 package dev.magpie.summary.counter;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -109,6 +111,22 @@ final class PinnedList {
     long listed = Math.min(keys.size(), CounterSummary.DEFAULT_MERGE_KEEP);
     return LISTED_BYTES * listed
         + Math.min(keys.bytes().length, listed * CounterTable.MAX_KEY_BYTES);
+  }
+
+  void writeTo(WireWriter out) {
+    drain();
+    out.writeVarint(takenBytes);
+    out.writeLongs(counts, keys.size());
+    out.writeFlag(missed.length > 0);
+    out.writeLongs(missed, missed.length);
+  }
+
+  /** For a list that was pinned in empty tables. */
+  void load(WireReader in) {
+    takenBytes = in.readVarint();
+    in.readLongs(counts, keys.size());
+    missed = new long[in.readFlag() ? keys.size() : 0];
+    in.readLongs(missed, missed.length);
   }
 
   private void drain() {

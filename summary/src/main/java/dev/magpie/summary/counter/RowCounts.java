@@ -1,7 +1,12 @@
 package dev.magpie.summary.counter;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +94,27 @@ public final class RowCounts {
   public void settle() {
     release();
     PinnedColumn.settle(pinned, columns);
+  }
+
+  /** Writes all counts so far, the tables' too. Counting goes on as if this had not been called. */
+  public void writeTo(WireWriter out, ToLongFunction<KeyList> idOf) {
+    release();
+    out.writeVarint(pinned.size());
+    for (PinnedList list : pinned) {
+      out.writeSignedVarint(idOf.applyAsLong(list.keys));
+      list.writeTo(out);
+    }
+    out.writeVarint(pinnedBytes);
+    tables.forEach(table -> table.writeTo(out));
+  }
+
+  /** Makes an empty row go on exactly as the one would that wrote this. */
+  public void load(WireReader in, LongFunction<KeyList> listOf) {
+    for (int left = in.readInt("the number of pinned lists", 0, mostLists); left > 0; left--) {
+      Objects.requireNonNull(pin(listOf.apply(in.readSignedVarint()))).load(in);
+    }
+    pinnedBytes = in.readVarint();
+    tables.forEach(table -> table.load(in));
   }
 
   /** About what one more event of the key would add to the tables' memory. */

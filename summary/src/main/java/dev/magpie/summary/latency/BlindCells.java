@@ -1,5 +1,8 @@
 package dev.magpie.summary.latency;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+
 /**
  * Takes most values of a long stream by raising a counter, and forgets where in its cell each one
  * lay. It does so only while the values above a cell allow that much rank error. That allowance
@@ -67,6 +70,34 @@ final class BlindCells {
     take(values, 0, size);
     seen = size;
     grant();
+  }
+
+  /** Goes on exactly as those would that wrote this. */
+  BlindCells(LatencySettings settings, WireReader in) {
+    this.settings = settings;
+    firstCell = in.readInt("the first cell", cellOf(1), END_CELL - COUNT);
+    firstWithRoom = in.readInt("the first cell with room", 0, Integer.MAX_VALUE);
+    in.readChars(room, room.length);
+    in.readInts(granted, granted.length);
+    in.readChars(kept, kept.length);
+    seen = in.readVarint();
+    taken = in.readVarint();
+    seenAtGrant = in.readVarint();
+    takenAtGrant = in.readVarint();
+    open = in.readFlag();
+  }
+
+  void writeTo(WireWriter out) {
+    out.writeVarint(firstCell);
+    out.writeVarint(firstWithRoom);
+    out.writeChars(room, room.length);
+    out.writeInts(granted, granted.length);
+    out.writeChars(kept, kept.length);
+    out.writeVarint(seen);
+    out.writeVarint(taken);
+    out.writeVarint(seenAtGrant);
+    out.writeVarint(takenAtGrant);
+    out.writeFlag(open);
   }
 
   /** How many values it has taken. */

@@ -1,5 +1,7 @@
 package dev.magpie.summary.latency;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +152,51 @@ public final class LatencyRecorder {
   /** About what one more value adds to {@link #reservedBytes}, on average. */
   public int likelyBytesPerValue() {
     return flushed == 0 && cells == null ? MAX_BYTES_PER_VALUE : 1;
+  }
+
+  /** Writes all its state. Recording goes on as if this had not been called. */
+  public void writeTo(WireWriter out) {
+    out.writeVarint(lowBits.length);
+    out.writeVarint(limit);
+    out.writeVarint(pending);
+    out.writeVarint(sifted);
+    out.writeInts(lowBits, pending);
+    out.writeFlag(highBits != null);
+    if (highBits != null) {
+      out.writeBytes(highBits, 0, highBits.length);
+    }
+
+    out.writeVarint(flushed);
+    if (flushed > 0 && settings.keepsHistogram()) {
+      histogram.writeTo(out);
+    }
+    if (flushed > 0 && settings.keepsRanks()) {
+      ranks().writeTo(out);
+    }
+    out.writeFlag(cells != null);
+    if (cells != null) {
+      cells.writeTo(out);
+    }
+  }
+
+  /** Makes an empty recorder go on exactly as the one would that wrote this. */
+  public void load(WireReader in) {
+    lowBits = new int[in.readInt("a buffer's room", FIRST_CAPACITY, BATCH)];
+    limit = in.readInt("a buffer's limit", 1, lowBits.length);
+    pending = in.readInt("the number of pending values", 0, limit);
+    sifted = in.readInt("the number of sifted values", 0, pending);
+    in.readInts(lowBits, pending);
+    highBits = in.readFlag() ? in.readBytes(lowBits.length) : null;
+
+    flushed = in.readVarint();
+    if (flushed > 0 && settings.keepsHistogram()) {
+      histogram = Histogram.readFrom(in, flushed);
+    }
+    if (flushed > 0 && settings.keepsRanks()) {
+      ranks = new RankRecorder(settings);
+      ranks.load(in);
+    }
+    cells = in.readFlag() ? new BlindCells(settings, in) : null;
   }
 
   private RankRecorder ranks() {

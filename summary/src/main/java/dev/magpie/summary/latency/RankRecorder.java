@@ -1,5 +1,7 @@
 package dev.magpie.summary.latency;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,21 @@ final class RankRecorder {
 
   long heapBytes() {
     return chain.heapBytes() + tiers.stream().mapToLong(RankSummary::heapBytes).sum();
+  }
+
+  void writeTo(WireWriter out) {
+    chain.writeRawTo(out);
+    out.writeVarint(retiredChains);
+    out.writeVarint(tiers.size());
+    tiers.forEach(tier -> tier.writeRawTo(out));
+  }
+
+  void load(WireReader in) {
+    chain = RankSummary.readRawFrom(in);
+    retiredChains = in.readVarint();
+    for (int left = in.readCount("the number of tiers", 1); left > 0; left--) {
+      tiers.add(RankSummary.readRawFrom(in));
+    }
   }
 
   private void retire(RankSummary fullChain) {

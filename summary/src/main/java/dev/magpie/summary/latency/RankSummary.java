@@ -312,6 +312,22 @@ final class RankSummary {
     return new RankSummary(steps, error);
   }
 
+  /**
+   * A larger form than {@link #writeTo}'s, but quicker, and one that an empty staircase has too.
+   */
+  void writeRawTo(WireWriter out) {
+    out.writeVarint(error);
+    out.writeVarint(steps.length);
+    out.writeLongs(steps, steps.length);
+  }
+
+  static RankSummary readRawFrom(WireReader in) {
+    int error = in.readInt("the rank error", 0, Integer.MAX_VALUE);
+    long[] steps = new long[in.readCount("the length of a staircase", Long.BYTES)];
+    in.readLongs(steps, steps.length);
+    return new RankSummary(steps, error);
+  }
+
   long heapBytes() {
     return (long) steps.length * Long.BYTES;
   }

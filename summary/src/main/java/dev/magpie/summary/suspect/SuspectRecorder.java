@@ -7,6 +7,8 @@ import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SourceSummary.Line;
 import dev.magpie.summary.suspect.SuspectSummary.Limits;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -137,6 +139,30 @@ public final class SuspectRecorder {
         failedMerchants.summarize(0, 1, KEEP),
         SourceSummary.cut(lines, beyondLimit),
         new TreeMap<>(limits));
+  }
+
+  /** Writes all its state but the regions' limits, which their caller knows. */
+  public void writeTo(WireWriter out) {
+    slowMerchants.writeTo(out);
+    failedMerchants.writeTo(out);
+    beyondLimit.writeTo(out);
+    out.writeVarint(sources.size());
+    sources.forEach(
+        (source, sum) -> {
+          out.writeString(source);
+          out.writeFlag(sum.whole);
+          new Outcomes(sum.events, sum.slow, sum.failed).writeTo(out);
+        });
+  }
+
+  /** Makes an empty recorder go on exactly as the one would that wrote this. */
+  public void load(WireReader in) {
+    slowMerchants.load(in);
+    failedMerchants.load(in);
+    beyondLimit = Outcomes.readFrom(in);
+    for (int left = in.readInt("the number of sources", 0, MAX_SOURCES); left > 0; left--) {
+      addSource(in.readString(), in.readFlag(), Outcomes.readFrom(in));
+    }
   }
 
   /** What the sources take in the recorder and its summary. */

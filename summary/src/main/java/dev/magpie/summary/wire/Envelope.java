@@ -1,9 +1,11 @@
 package dev.magpie.summary.wire;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,6 +19,7 @@ import java.util.zip.CRC32C;
 public record Envelope(char kind, int version, int oldest) {
   private static final int HEADER_BYTES = 2;
   private static final int MOST_UNMEASURED_BYTES = 1 << 20;
+  private static final int MOST_MEASURED_AT_ONCE = 256;
 
   public Envelope(char kind, int version) {
     this(kind, version, version);
@@ -33,6 +36,19 @@ public record Envelope(char kind, int version, int oldest) {
       out = write(body, new WireWriter(out.dropped() + out.size(), Integer.MAX_VALUE));
     }
     return withChecksum(out);
+  }
+
+  /**
+   * The same bytes, or none if their size is refused. That size is found first, without copying any
+   * array of the body.
+   */
+  public Optional<byte[]> wrapIf(IntPredicate fits, Consumer<WireWriter> body) {
+    WireWriter measure =
+        write(body, new WireWriter(2 * MOST_MEASURED_AT_ONCE, MOST_MEASURED_AT_ONCE));
+    int size = measure.dropped() + measure.size();
+    return fits.test(size + Integer.BYTES)
+        ? Optional.of(withChecksum(write(body, new WireWriter(size, Integer.MAX_VALUE))))
+        : Optional.empty();
   }
 
   private WireWriter write(Consumer<WireWriter> body, WireWriter out) {

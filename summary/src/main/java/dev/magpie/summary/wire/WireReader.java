@@ -3,6 +3,7 @@ package dev.magpie.summary.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -89,6 +90,35 @@ public final class WireReader {
     check(length >= 0 && length <= remaining(), "it ends too early");
     System.arraycopy(bytes, position, target, offset, length);
     position += length;
+  }
+
+  /** Fills the first so many places with what {@link WireWriter#writeLongs} wrote. */
+  public void readLongs(long[] target, int count) {
+    readRaw(count, target.length, Long.BYTES).asLongBuffer().get(target, 0, count);
+  }
+
+  public void readInts(int[] target, int count) {
+    readRaw(count, target.length, Integer.BYTES).asIntBuffer().get(target, 0, count);
+  }
+
+  public void readChars(char[] target, int count) {
+    readRaw(count, target.length, Character.BYTES).asCharBuffer().get(target, 0, count);
+  }
+
+  private ByteBuffer readRaw(int count, int room, int bytesEach) {
+    check(count >= 0 && count <= room, "an array has too many values");
+    check(count <= remaining() / bytesEach, "it ends too early");
+    ByteBuffer raw = ByteBuffer.wrap(bytes, position, count * bytesEach);
+    position += count * bytesEach;
+    return raw.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  public boolean readFlag() {
+    return readInt("a flag", 0, 1) == 1;
+  }
+
+  public byte[] readSized() {
+    return readBytes(readCount("a length", 1));
   }
 
   public String readString() {

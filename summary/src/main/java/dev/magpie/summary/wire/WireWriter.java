@@ -2,7 +2,10 @@ package dev.magpie.summary.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Appends values to a growing buffer, in the form that {@link WireReader} reads. */
 public final class WireWriter {
@@ -58,11 +61,44 @@ public final class WireWriter {
     size += length;
   }
 
-  /** Writes the length of the text in UTF-8, then those bytes. */
-  public void writeString(String text) {
-    byte[] bytes = text.getBytes(UTF_8);
+  /** Writes the first so many as they lie in memory, which is several times faster than varints. */
+  public void writeLongs(long[] values, int count) {
+    writeRaw(count * Long.BYTES, to -> to.asLongBuffer().put(values, 0, count));
+  }
+
+  /** As {@link #writeLongs}. */
+  public void writeInts(int[] values, int count) {
+    writeRaw(count * Integer.BYTES, to -> to.asIntBuffer().put(values, 0, count));
+  }
+
+  /** As {@link #writeLongs}. */
+  public void writeChars(char[] values, int count) {
+    writeRaw(count * Character.BYTES, to -> to.asCharBuffer().put(values, 0, count));
+  }
+
+  private void writeRaw(int length, Consumer<ByteBuffer> fill) {
+    if (length > mostKept) {
+      dropped = Math.addExact(dropped, length);
+      return;
+    }
+    reserve(length);
+    fill.accept(ByteBuffer.wrap(buffer, size, length).order(ByteOrder.LITTLE_ENDIAN));
+    size += length;
+  }
+
+  public void writeFlag(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  /** Writes the number of bytes, then the bytes. */
+  public void writeSized(byte[] bytes) {
     writeVarint(bytes.length);
     writeBytes(bytes, 0, bytes.length);
+  }
+
+  /** Writes the length of the text in UTF-8, then those bytes. */
+  public void writeString(String text) {
+    writeSized(text.getBytes(UTF_8));
   }
 
   public int size() {

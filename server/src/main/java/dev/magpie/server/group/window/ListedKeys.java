@@ -22,6 +22,10 @@ record ListedKeys(NameList list) implements KeyList.Keys {
     return keys;
   }
 
+  static NameList namesOf(KeyList keys) {
+    return ((ListedKeys) keys.source()).list;
+  }
+
   @Override
   public int size() {
     return list.merchantCount();

@@ -4,7 +4,10 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.group.entry.Shortfall;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The sources of one window in one group. Not thread-safe. */
@@ -34,6 +37,25 @@ public final class SourceRoll {
 
   int size() {
     return own.size() + shared.size();
+  }
+
+  /** Of a window that is not sealed. */
+  void writeTo(WireWriter out) {
+    for (Set<SourceId> sources : List.of(own, shared)) {
+      out.writeVarint(sources.size());
+      for (SourceId source : sources) {
+        out.writeSignedVarint(source.high());
+        out.writeSignedVarint(source.low());
+      }
+    }
+  }
+
+  void load(WireReader in) {
+    for (Set<SourceId> sources : List.of(own, shared)) {
+      for (int left = in.readCount("the number of sources", 2); left > 0; left--) {
+        sources.add(new SourceId(in.readSignedVarint(), in.readSignedVarint()));
+      }
+    }
   }
 
   WindowCounts counts(long redated, long sampled, Failures failures, Doubts doubts) {

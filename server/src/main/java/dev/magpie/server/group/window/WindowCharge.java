@@ -11,10 +11,13 @@ import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SuspectRecorder;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
  * An upper bound on the heap that one window of one group takes, from now until its part is made.
@@ -242,6 +245,36 @@ public final class WindowCharge {
     slowBytes = Math.min(slowBytes, suspects.reservedMerchantBytes(Kind.SLOW) + comingBytes);
     failedBytes = Math.min(failedBytes, suspects.reservedMerchantBytes(Kind.FAILED) + comingBytes);
     latencyBytes = Math.min(latencyBytes, seenLatencyBytes);
+    bytes = bytesWith(Growth.NONE, 0);
+  }
+
+  void writeTo(WireWriter out) {
+    out.writeVarint(regions.size());
+    regions.forEach(out::writeString);
+    LongStream.of(
+            events,
+            keyBytes,
+            slowBytes,
+            failedBytes,
+            sourceBytes,
+            spareNameBytes,
+            latencyBytes,
+            sources)
+        .forEach(out::writeSignedVarint);
+  }
+
+  void load(WireReader in) {
+    for (int left = in.readCount("the number of regions", 1); left > 0; left--) {
+      regions.add(in.readString());
+    }
+    events = in.readSignedVarint();
+    keyBytes = in.readSignedVarint();
+    slowBytes = in.readSignedVarint();
+    failedBytes = in.readSignedVarint();
+    sourceBytes = in.readSignedVarint();
+    spareNameBytes = in.readSignedVarint();
+    latencyBytes = in.readSignedVarint();
+    sources = in.readSignedVarint();
     bytes = bytesWith(Growth.NONE, 0);
   }
 }

@@ -25,6 +25,8 @@ import dev.magpie.summary.counter.RowCounts;
 import dev.magpie.summary.suspect.Outcomes;
 import dev.magpie.summary.suspect.SuspectRecorder;
 import dev.magpie.summary.suspect.SuspectSummary;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
@@ -226,12 +229,16 @@ public final class WindowRecorder {
   private void countMerchants(BatchView batch, RowCounts row) {
     NameList list = batch.logged.list();
     if (list.merchantCount() > 0) {
-      KeyList keys = lists.computeIfAbsent(list.id(), id -> ListedKeys.of(list, layout));
+      KeyList keys = keysOf(list);
       listBytes -= row.pinnedBytes();
       row.addListed(keys, batch.merchants(), batch.events.size());
       listBytes += row.pinnedBytes();
     }
     batch.addSpeltTo(row);
+  }
+
+  private KeyList keysOf(NameList list) {
+    return lists.computeIfAbsent(list.id(), id -> ListedKeys.of(list, layout));
   }
 
   private RowCounts rowAt(int rowStart) {
@@ -263,6 +270,46 @@ public final class WindowRecorder {
         && open.contains(window)
         && ((head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
             || (window == open.oldest() && open.redatesAny(head, layout)));
+  }
+
+  /** Those whose ranks its events have used. They may have been retired since. */
+  public List<NameList> lists() {
+    return lists.values().stream().map(ListedKeys::namesOf).toList();
+  }
+
+  /**
+   * Writes all its state but those lists, between two entries and before the seal. Recording goes
+   * on as if this had not been called.
+   */
+  public void writeTo(WireWriter out) {
+    out.writeVarint(recorded);
+    out.writeVarint(redated);
+    out.writeVarint(listBytes);
+    charge.writeTo(out);
+    sources.writeTo(out);
+    late.summarize().writeTo(out);
+    regions.writeTo(out);
+    out.writeVarint(rows.size());
+    rows.forEach(
+        (rowStart, row) -> {
+          out.writeVarint(rowStart);
+          row.writeTo(out, keys -> ListedKeys.namesOf(keys).id());
+        });
+  }
+
+  /** Makes an empty recorder go on to the very part that the one would make that wrote this. */
+  public void load(WireReader in, LongFunction<NameList> listOf) {
+    measured = false;
+    recorded = in.readVarint();
+    redated = in.readVarint();
+    listBytes = in.readVarint();
+    charge.load(in);
+    sources.load(in);
+    late.load(LateEvents.readFrom(in));
+    regions.load(in);
+    for (int left = in.readCount("the number of rows", 1); left > 0; left--) {
+      rowAt(in.readInt("a row", 0, layout.shards())).load(in, id -> keysOf(listOf.apply(id)));
+    }
   }
 
   /** Complete only after the seal. */
