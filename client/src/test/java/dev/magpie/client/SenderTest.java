@@ -10,6 +10,7 @@ import dev.magpie.protocol.PartialReceipt;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -282,6 +283,34 @@ class SenderTest {
 
     assertThat(IntStream.of(byMoment)).allMatch(clients -> clients < mostAtOneMoment);
     assertThat(batches).isLessThan(100 * (118 + 6) * 102 / 100);
+  }
+
+  @Test
+  void aLongerIntervalLeavesTheLastBatchOfAWindowSmallAndTheCloseQuiet() {
+    long[] eventsByHalfSecond = new long[20];
+    long batches = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      World world = new World(seed, 500);
+      world.a.wishedIntervalMs = 2000;
+      world.sender.advance();
+      while (world.host.nowMs() < 20_100) {
+        world.record(world.host.nowMs(), "r");
+        world.host.run(2);
+      }
+      for (var stored : world.host.stored.values()) {
+        if (stored.atMs() >= 20_000) {
+          assertThat(stored.batch().earliestMs()).isGreaterThanOrEqualTo(19_450);
+        } else if (stored.atMs() > 10_035) {
+          assertThat(stored.atMs()).isGreaterThanOrEqualTo(10_400);
+          assertThat(stored.atMs() - stored.batch().earliestMs()).isLessThan(2400);
+          eventsByHalfSecond[(int) (stored.atMs() - 10_000) / 500] += stored.batch().size();
+          batches++;
+        }
+      }
+    }
+
+    assertThat(batches).isLessThan(200 * 65 / 10);
+    assertThat(Arrays.stream(eventsByHalfSecond).max().orElseThrow()).isLessThan(2 * 200 * 250);
   }
 
   private static long lastArrivalMs(World world) {

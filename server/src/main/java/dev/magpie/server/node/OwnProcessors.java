@@ -193,7 +193,7 @@ final class OwnProcessors implements Processors {
   }
 
   /** It runs at every heartbeat, so it leaves out the long lines that count interrupts. */
-  private Ticks readTicks() {
+  synchronized Ticks readTicks() {
     try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
       return Ticks.of(stat.lines().takeWhile(line -> line.startsWith(CPU)).toList(), allowed);
     } catch (IOException | RuntimeException notLinux) {

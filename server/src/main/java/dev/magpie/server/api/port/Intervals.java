@@ -5,11 +5,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The time between batches that one event loop asks of its senders. A batch costs the loop about
- * the same at any size, so one that falls behind asks for half as many. It belongs to that loop.
- * See journal/decisions/ingest/longer-intervals.md.
+ * The time between batches that a node asks of its senders. A batch's packets and system calls cost
+ * the same at any size, so a node that is short of room asks for half as many, before it falls
+ * behind. See journal/decisions/ingest/longer-intervals.md.
  */
-final class Intervals {
+public final class Intervals {
+  /**
+   * What was in use since the last look, each as a share from 0 to 1.
+   *
+   * @param busy of the processors that the node may use, by anyone
+   * @param computing the part of that which the node's own code took. The rest is mostly packets
+   * @param portThread of one processor, by the busiest thread of the port
+   */
+  public record Use(double busy, double computing, double portThread) {
+    /** From 1 on, the node is short of room in a way that fewer batches would relieve. */
+    double pressure() {
+      double ofMachine = Math.min(busy / MOST_BUSY, (busy - computing) / MOST_FOR_PACKETS);
+      return Math.max(ofMachine, portThread / MOST_OF_A_THREAD);
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Intervals.class);
 
   /** The clients' default, which is never asked for. */
@@ -18,32 +33,31 @@ final class Intervals {
   /** A sender that is killed loses what it has not sent. */
   private static final int LONGEST_MS = 4000;
 
-  /** So few batches a second are not what holds a loop up. */
-  private static final int CHEAP_BATCHES = 4000;
+  /** So few batches a second, for each thread of the port, are not worth halving. */
+  private static final int CHEAP_BATCHES = 800;
 
-  /** The loop is behind once its ticks have been this late in all, beyond half of their period. */
-  private static final long BEHIND_MS = 750;
+  /** A window's close and a takeover need the other half. */
+  private static final double MOST_BUSY = 0.45;
 
-  /** No tick counts for more, so that one pause or one window's close is not enough. */
-  private static final long MOST_LATE_MS = 500;
+  private static final double MOST_FOR_PACKETS = 0.2;
+  private static final double MOST_OF_A_THREAD = 0.7;
 
-  /**
-   * How long an interval stands at first. That doubles whenever a shorter one was tried in vain.
-   */
-  private static final long LEAST_HOLD_MS = 30_000;
+  /** Below this pressure there is room for twice the batches. */
+  private static final double RELAXED = 0.6;
 
-  private static final long MOST_HOLD_MS = 16 * LEAST_HOLD_MS;
+  /** The excess or lack of pressure, times its duration, that changes the interval. */
+  private static final double STEP_MS = 2000;
 
-  private final IntSupplier connections;
+  /** No look counts for longer, so that one pause or one window's close is not enough. */
+  public static final long LOOK_MS = 1000;
+
+  private final IntSupplier connectionsPerThread;
   private volatile int intervalMs = USUAL_MS;
-  private long behindMs;
-  private long holdMs = LEAST_HOLD_MS;
-  private long raisedMs = Long.MIN_VALUE / 2;
-  private long loweredMs = Long.MIN_VALUE / 2;
-  private long troubledMs;
+  private double excessMs;
+  private double lackMs;
 
-  Intervals(IntSupplier connections) {
-    this.connections = connections;
+  Intervals(IntSupplier connectionsPerThread) {
+    this.connectionsPerThread = connectionsPerThread;
   }
 
   /** For a receipt: 0 if the sender may choose. Thread-safe. */
@@ -52,38 +66,27 @@ final class Intervals {
     return ms == USUAL_MS ? 0 : ms;
   }
 
-  /** The loop's {@link Ticker} has come round, so much later than it was due. */
-  void noteTick(long nowMs, long lateMs) {
-    behindMs = Math.max(0, behindMs + Math.min(lateMs, MOST_LATE_MS) - Ticker.TICK_MS / 2);
-    if (behindMs >= BEHIND_MS) {
-      behindMs = 0;
-      troubledMs = nowMs;
-      raise(nowMs);
-    }
-    boolean calm = nowMs - Math.max(troubledMs, loweredMs) >= holdMs;
-    if (intervalMs > USUAL_MS && (calm || isCheap(intervalMs / 2))) {
-      loweredMs = nowMs;
-      ask(intervalMs / 2);
-    }
-  }
-
-  private void raise(long nowMs) {
-    boolean allHaveHeard = nowMs - raisedMs >= intervalMs;
-    if (allHaveHeard && !isCheap(intervalMs) && intervalMs < LONGEST_MS) {
-      if (loweredMs > raisedMs) {
-        holdMs = nowMs - loweredMs < holdMs ? Math.min(MOST_HOLD_MS, 2 * holdMs) : LEAST_HOLD_MS;
-      }
-      raisedMs = nowMs;
-      ask(2 * intervalMs);
+  /** To be called every {@link #LOOK_MS}, by one thread. */
+  public void look(Use use) {
+    excessMs = Math.max(0, Math.min(STEP_MS, excessMs + (use.pressure() - 1) * LOOK_MS));
+    lackMs = Math.max(0, Math.min(STEP_MS, lackMs + (RELAXED - use.pressure()) * LOOK_MS));
+    if (excessMs >= STEP_MS && intervalMs < LONGEST_MS && !isCheap(intervalMs)) {
+      ask(2 * intervalMs, use);
+    } else if (intervalMs > USUAL_MS && (lackMs >= STEP_MS || isCheap(intervalMs / 2))) {
+      ask(intervalMs / 2, use);
     }
   }
 
   private boolean isCheap(int ms) {
-    return connections.getAsInt() * 1000L <= (long) CHEAP_BATCHES * ms;
+    return connectionsPerThread.getAsInt() * 1000L <= (long) CHEAP_BATCHES * ms;
   }
 
-  private void ask(int ms) {
+  private void ask(int ms, Use use) {
     intervalMs = ms;
-    LOG.info("Asking {} senders for a batch every {} ms", connections.getAsInt(), ms);
+    excessMs = 0;
+    lackMs = 0;
+    LOG.info(
+        "Asking senders for a batch every {} ms. The processors are {}% busy, {}% with this node's code",
+        ms, Math.round(100 * use.busy), Math.round(100 * use.computing));
   }
 }

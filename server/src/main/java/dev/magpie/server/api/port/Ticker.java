@@ -2,7 +2,6 @@ package dev.magpie.server.api.port;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.server.contracts.runtime.TickSchedule;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,12 +20,9 @@ final class Ticker {
 
   private final EventExecutor loop;
   private final Queue<Subscription> listeners = new ArrayDeque<>();
-  private final Intervals intervals;
   private boolean tickDue;
-  private long dueMs;
 
-  Ticker(EventExecutor loop, Intervals intervals) {
-    this.intervals = intervals;
+  Ticker(EventExecutor loop) {
     this.loop = loop;
   }
 
@@ -49,10 +45,6 @@ final class Ticker {
     }
   }
 
-  Intervals intervals() {
-    return intervals;
-  }
-
   Subscription subscribe(Listener listener) {
     return new Subscription(listener);
   }
@@ -60,14 +52,11 @@ final class Ticker {
   private void askForTick() {
     if (!tickDue && !listeners.isEmpty()) {
       tickDue = true;
-      dueMs = TickSchedule.nowMs() + TICK_MS;
       loop.schedule(this::tick, TICK_MS, MILLISECONDS);
     }
   }
 
   private void tick() {
-    long nowMs = TickSchedule.nowMs();
-    intervals.noteTick(nowMs, nowMs - dueMs);
     try {
       for (int left = listeners.size(); left > 0; left--) {
         Subscription next = listeners.remove();

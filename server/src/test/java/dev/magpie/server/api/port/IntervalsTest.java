@@ -2,69 +2,91 @@ package dev.magpie.server.api.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.api.port.Intervals.Use;
 import org.junit.jupiter.api.Test;
 
 class IntervalsTest {
+  private static final Use FULL = new Use(1, 0.5, 0.5);
+  private static final Use ROOMY = new Use(0.32, 0.25, 0.12);
+
   private int connections = 10_000;
   private final Intervals intervals = new Intervals(() -> connections);
-  private long nowMs;
 
   @Test
   void aPauseOrAWindowsCloseAsksForNothing() {
     for (int window = 0; window < 10; window++) {
-      tick(1, 5000);
-      tickFor(5000, 8);
-      tick(3, 200);
-      tickFor(5000, 8);
+      look(1, new Use(1, 0, 0));
+      look(4, ROOMY);
+      look(1, FULL);
+      look(4, ROOMY);
     }
 
     assertThat(intervals.askedMs()).isZero();
   }
 
   @Test
-  void aLoopThatStaysBehindDoublesTheIntervalUpToALimit() {
-    tick(2, 600);
+  void aMachineThatStaysFullDoublesTheIntervalUpToALimit() {
+    look(2, FULL);
     assertThat(intervals.askedMs()).isEqualTo(1000);
 
-    tickFor(60_000, 600);
+    look(60, FULL);
     assertThat(intervals.askedMs()).isEqualTo(4000);
   }
 
   @Test
-  void fewSendersAreNotWhatHoldsItUp() {
-    connections = 2000;
-    tickFor(60_000, 600);
-    assertThat(intervals.askedMs()).isZero();
+  void aFullThreadBesideIdleProcessorsDoesToo() {
+    look(5, new Use(0.1, 0.05, 1));
+    assertThat(intervals.askedMs()).isEqualTo(1000);
+  }
 
-    connections = 6000;
-    tickFor(60_000, 600);
-    assertThat(intervals.askedMs()).isEqualTo(2000);
-
-    connections = 1200;
-    tick(2, 600);
+  @Test
+  void aMachineThatIsFullOfCompilersAsksForNothing() {
+    look(60, new Use(1, 0.88, 0.3));
     assertThat(intervals.askedMs()).isZero();
   }
 
   @Test
-  void aShorterIntervalIsTriedAgainAndMoreRarelyAfterEachFailure() {
-    tick(2, 600);
-    for (long holdMs = 30_000; holdMs <= 120_000; holdMs *= 2) {
-      tickFor(holdMs - 1000, 0);
-      assertThat(intervals.askedMs()).isEqualTo(1000);
-      tickFor(2000, 0);
-      assertThat(intervals.askedMs()).isZero();
-      tick(2, 600);
+  void fewSendersAreNotWhatFillsIt() {
+    connections = 400;
+    look(60, FULL);
+    assertThat(intervals.askedMs()).isZero();
+
+    connections = 1250;
+    look(60, FULL);
+    assertThat(intervals.askedMs()).isEqualTo(2000);
+
+    connections = 240;
+    look(2, FULL);
+    assertThat(intervals.askedMs()).isZero();
+  }
+
+  @Test
+  void aShorterIntervalComesBackOnlyWithRoomForIt() {
+    look(2, FULL);
+    look(600, new Use(0.38, 0.15, 0.1));
+    assertThat(intervals.askedMs()).isEqualTo(1000);
+
+    look(2, ROOMY);
+    assertThat(intervals.askedMs()).isEqualTo(1000);
+    look(10, ROOMY);
+    assertThat(intervals.askedMs()).isZero();
+  }
+
+  @Test
+  void aMachineWhosePacketsAreDearSettlesWhileItStillHasRoom() {
+    connections = 1250;
+    for (int second = 0; second < 600; second++) {
+      double packets = 0.35 * 500 / Math.max(500, intervals.askedMs());
+      intervals.look(new Use(0.37 + packets, 0.2, 0.1));
+      if (second >= 15) {
+        assertThat(intervals.askedMs()).isEqualTo(2000);
+      }
     }
   }
 
-  private void tickFor(long ms, long lateMs) {
-    tick((int) (ms / (Ticker.TICK_MS + lateMs)), lateMs);
-  }
-
-  private void tick(int times, long lateMs) {
+  private void look(int times, Use use) {
     for (int i = 0; i < times; i++) {
-      nowMs += Ticker.TICK_MS + lateMs;
-      intervals.noteTick(nowMs, lateMs);
+      intervals.look(use);
     }
   }
 }
