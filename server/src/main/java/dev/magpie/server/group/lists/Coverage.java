@@ -1,6 +1,7 @@
 package dev.magpie.server.group.lists;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.NameList;
 
 /** Measures how many events name a merchant of one list. */
@@ -15,9 +16,14 @@ final class Coverage {
 
   void add(Batch batch) {
     events += batch.size();
+    boolean byRanks = batch.listId() == list.id();
     for (Batch.Cursor event = batch.cursor(); list.merchantCount() > 0 && event.next(); ) {
-      int rank = list.find(event.merchantBytes(), event.merchantOffset(), event.merchantLength());
-      listed += rank < 0 ? 0 : 1;
+      // A sender that has only some of the list's pieces spells the other names.
+      if ((byRanks && event.merchantIndex() < DecodedEvents.OWN)
+          || list.find(event.merchantBytes(), event.merchantOffset(), event.merchantLength())
+              >= 0) {
+        listed++;
+      }
     }
   }
 

@@ -32,7 +32,7 @@ public final class Admission {
   private final GroupMemory.Lease lease;
   private final GroupState state;
   private final LongSupplier sealedBytes;
-  private final WindowShares shares = new WindowShares();
+  private final WindowShares shares;
 
   public Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -40,24 +40,25 @@ public final class Admission {
     this.lease = lease;
     this.state = state;
     this.sealedBytes = sealedBytes;
+    this.shares = new WindowShares(memory::allowance);
   }
 
   /** Charges for the batch, which must then be appended, or throws a {@link Refusal}. */
   public void admit(Batch batch, OpenWindows open) {
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
     Growth worst = Growth.atWorst(batch);
-    if (tryCharge(batch, open, claims(recorders, recorder -> worst))) {
+    if (tryCharge(batch, claims(recorders, recorder -> worst))) {
       return;
     }
     // Only now is it worth the time to see what is really held, and what the batch really adds.
     state.measure();
     List<Claim> claims = claims(recorders, recorder -> worst);
-    if (tryCharge(batch, open, claims)) {
+    if (tryCharge(batch, claims)) {
       return;
     }
     if (hasRoom(batch, (long) LatencyRecorder.MAX_BYTES_PER_VALUE * batch.size(), heldBytes())) {
       claims = claims(recorders, recorder -> recorder.growthOf(batch, open));
-      if (tryCharge(batch, open, claims)) {
+      if (tryCharge(batch, claims)) {
         return;
       }
     }
@@ -86,7 +87,7 @@ public final class Admission {
   }
 
   public void noteSeal() {
-    shares.sealBelow(state.oldestOpen(), memory.allowance());
+    shares.sealBelow(state.oldestOpen());
   }
 
   private static List<Claim> claims(
@@ -99,7 +100,7 @@ public final class Admission {
     return claims;
   }
 
-  private boolean tryCharge(Batch batch, OpenWindows open, List<Claim> claims) {
+  private boolean tryCharge(Batch batch, List<Claim> claims) {
     long added = bytesOf(claims);
     long held = heldBytes();
     if (hasTooManyRegions(claims)
@@ -109,7 +110,7 @@ public final class Admission {
     }
     for (Claim claim : claims) {
       claim.recorder().expect(batch, claim.growth(), claim.newRegions());
-      shares.add(batch, open, claim.recorder(), claim.newRegions(), held, memory.allowance());
+      shares.expect(batch, claim.recorder(), claim.newRegions());
     }
     return true;
   }

@@ -78,6 +78,10 @@ final class BatchView {
         logged.bytesOf(merchants[event], events), Slice.offset(slice), Slice.length(slice), 1);
   }
 
+  String regionOf(int event) {
+    return logged.regions().get(events.regions()[event]);
+  }
+
   String merchantOf(int event) {
     return logged.nameOf(merchants[event], events);
   }

@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Slice;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LoggedBatch;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
 public final class WindowRecorder {
@@ -50,6 +53,7 @@ public final class WindowRecorder {
   private final SuspectRecorder suspects = new SuspectRecorder();
   // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
+  private @Nullable WindowShares shares;
   private boolean measured = true;
   private boolean shortOfRoom;
   private boolean sealed;
@@ -110,24 +114,9 @@ public final class WindowRecorder {
     return window;
   }
 
-  /**
-   * An estimate of what the batch's events really add, from one of so many equal runs of them. It
-   * serves only to tell which senders fill the group.
-   */
-  long likelyBytes(Batch batch, OpenWindows open, int run, int runs) {
-    RowCounts row = rowAt(layout.rowStartOf(batch.id().source()));
-    int from = batch.size() * run / runs;
-    int to = batch.size() * (run + 1) / runs;
-    long bytes = 0;
-    for (Batch.Cursor event = batch.cursor(); event.next() && event.index() < to; ) {
-      if (event.index() >= from && open.place(layout.windowOf(event.timeMs())) == window) {
-        bytes +=
-            row.likelyBytesFor(
-                    event.merchantBytes(), event.merchantOffset(), event.merchantLength())
-                + fold.likelyBytesFor(event.region(), WindowCharge.RECORDER_BYTES);
-      }
-    }
-    return bytes * runs;
+  /** Lets the shares see each batch while it is decoded, and before it is counted. */
+  void showTo(WindowShares shares) {
+    this.shares = shares;
   }
 
   /** Charges for a batch that {@link #mayCount} here, and is about to be appended. */
@@ -182,7 +171,11 @@ public final class WindowRecorder {
     if (batch.counted() > 0) {
       String source = head.id().source();
       int rowStart = layout.rowStartOf(source);
-      countMerchants(batch, rowAt(rowStart));
+      RowCounts row = rowAt(rowStart);
+      if (shares != null) {
+        shares.sample(batch, window, event -> likelyBytes(batch, row, event));
+      }
+      countMerchants(batch, row);
       Outcomes outcomes = new BatchTally(regions, batch, statedSlowUs).record(source);
       if (suspects.addSource(source, !layout.spansGroups(rowStart), outcomes)) {
         sources.add(source);
@@ -201,6 +194,17 @@ public final class WindowRecorder {
       releaseQueues();
     }
     return batch.counted();
+  }
+
+  /** About what the event adds. A listed merchant adds nothing, since its list is charged whole. */
+  private int likelyBytes(BatchView batch, RowCounts row, int event) {
+    int bytes = fold.likelyBytesFor(batch.regionOf(event), WindowCharge.RECORDER_BYTES);
+    int own = batch.merchants()[event] - DecodedEvents.OWN;
+    if (own >= 0) {
+      int name = batch.events.ownNames()[own];
+      bytes += row.likelyBytesFor(batch.events.ownBytes(), Slice.offset(name), Slice.length(name));
+    }
+    return bytes;
   }
 
   /** Leaves out the events that count in another window, and notes those that are redated. */

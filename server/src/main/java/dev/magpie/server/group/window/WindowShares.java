@@ -1,7 +1,7 @@
 package dev.magpie.server.group.window;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.server.contracts.runtime.FairShare;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +10,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 
 /**
  * Gives each sender a {@link FairShare} of the memory of a group's open windows. Not thread-safe.
@@ -26,17 +28,13 @@ public final class WindowShares {
   /** A source's entry in two shares, with the longest name. */
   private static final int SOURCE_BYTES = 440;
 
-  /** A look at a batch takes one of this many runs of its events. */
-  private static final int RUNS = 16;
+  /** Each may cost a search of a table that has left the cache. */
+  private static final int EVENTS_OF_A_LOOK = 16;
 
-  /** Each costs a search of a table that has left the cache. */
-  private static final int MOST_EVENTS_OF_A_LOOK = 16;
-
-  /**
-   * In a full group, a look stands for at most an event for each so many bytes of its allowance.
-   */
+  /** A look at a small batch stands for an event for each so many bytes of the allowance. */
   private static final int BYTES_PER_SAMPLED_EVENT = 64 << 10;
 
+  private final LongSupplier allowance;
   private final SplittableRandom dice = new SplittableRandom(0);
   // Invariant: the sum of those in byWindow.
   private final FairShare open = newShare();
@@ -47,6 +45,10 @@ public final class WindowShares {
   // The estimates leave out what a window needs in any case, which is borne in proportion. This is
   // what they were last multiplied by since the seal.
   private double scale = 1;
+
+  public WindowShares(LongSupplier allowance) {
+    this.allowance = allowance;
+  }
 
   /** A token that is alone leaves an eighth of the allowance, and a source about a third. */
   private static FairShare newShare() {
@@ -70,27 +72,32 @@ public final class WindowShares {
   }
 
   /** Notes a batch that is about to be recorded. */
-  public void add(
-      Batch batch,
-      OpenWindows assignment,
-      WindowRecorder recorder,
-      int newRegions,
-      long held,
-      long allowance) {
-    long bytes = (long) WindowCharge.REGION_BYTES * newRegions;
-    // A look decodes the whole batch, and the shares matter only from half of the allowance on.
-    long rarity = held < allowance / 4 ? 4 : 1;
-    long batchStep = 1 + rarity * allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
+  public void expect(Batch batch, WindowRecorder recorder, int newRegions) {
+    recorder.showTo(this);
+    add(batch, recorder.window(), (long) WindowCharge.REGION_BYTES * newRegions);
+  }
+
+  /** Looks at some events of some batches, given what each event would add to the window. */
+  void sample(BatchView batch, long window, IntUnaryOperator likelyBytes) {
+    int size = batch.events.size();
+    long batchStep = 1 + allowance.getAsLong() / BYTES_PER_SAMPLED_EVENT / size;
     if (dice.nextLong(batchStep) == 0) {
-      int runs = Math.max(RUNS, batch.size() / MOST_EVENTS_OF_A_LOOK);
-      bytes += batchStep * recorder.likelyBytes(batch, assignment, dice.nextInt(runs), runs);
+      int step = Math.max(EVENTS_OF_A_LOOK, size / EVENTS_OF_A_LOOK);
+      long bytes = 0;
+      for (int event = dice.nextInt(step); event < size; event += step) {
+        bytes += batch.counts(event) ? likelyBytes.applyAsInt(event) : 0;
+      }
+      add(batch.logged.head(), window, batchStep * step * bytes);
     }
+  }
+
+  private void add(BatchHead batch, long window, long bytes) {
     if (bytes > 0) {
       String token = batch.retryInfo().token();
-      FairShare window = byWindow.computeIfAbsent(recorder.window(), first -> newShare());
-      entries -= window.sourceCount();
-      window.add(token, batch.id().source(), bytes);
-      entries += window.sourceCount();
+      FairShare inWindow = byWindow.computeIfAbsent(window, first -> newShare());
+      entries -= inWindow.sourceCount();
+      inWindow.add(token, batch.id().source(), bytes);
+      entries += inWindow.sourceCount();
       open.add(token, batch.id().source(), bytes);
     }
   }
@@ -99,7 +106,8 @@ public final class WindowShares {
     refused.add(batch.retryInfo().token());
   }
 
-  public void sealBelow(long window, long allowance) {
+  public void sealBelow(long window) {
+    long allowance = this.allowance.getAsLong();
     FairShare last = newShare();
     while (!byWindow.isEmpty() && byWindow.firstKey() < window) {
       last = byWindow.pollFirstEntry().getValue();
