@@ -5,6 +5,7 @@ import { encodeCoded } from "./coded.js";
 import { connect } from "./link.js";
 import { HeldList } from "./list.js";
 import { Nodes } from "./nodes.js";
+import { nextCutInMs } from "./rhythm.js";
 import { Gaps, Watermark } from "./watermark.js";
 import { encodeRows, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST } from "./wire.js";
 
@@ -55,7 +56,7 @@ export class Sender {
   #askedIntervalMs = 0;
 
   // Each client has its own phases, so that a fleet does not send all at once.
-  #phase = Math.random();
+  #phaseMs = randomInt(2 ** 30);
   #afterWindowMs = randomInt(10, 31);
   #cutAtMs = 0;
   #cutDue = false;
@@ -245,9 +246,8 @@ export class Sender {
    * @param {number} now
    */
   #nextCutMs({ windowMs, clock }, now) {
-    const intervalMs = Math.max(this.#settings.batchIntervalMs, this.#askedIntervalMs);
     const windowEndsInMs = windowMs - ((now + clock.offsetMs - this.#watermark.trailsMs - this.#afterWindowMs) % windowMs + windowMs) % windowMs;
-    return now + Math.min(intervalMs - (Math.floor(now + this.#phase * intervalMs) % intervalMs), windowEndsInMs);
+    return now + nextCutInMs(Math.floor(now) + this.#phaseMs, this.#settings.batchIntervalMs, this.#askedIntervalMs, windowMs, windowEndsInMs);
   }
 
   /**

@@ -14,6 +14,7 @@ from ._list import HeldList
 from ._log import SENDING_THREAD, Log
 from ._nodes import ClusterPin, Nodes
 from ._outbox import Batch, Outbox
+from ._rhythm import next_cut_in_ms
 from ._settings import Settings
 from ._watermark import Gaps, Watermark
 
@@ -59,7 +60,7 @@ class Sender:
         self._asked_interval_ms = 0
 
         # Each client has its own phases, so that a fleet does not send all at once.
-        self._phase = _RANDOM.random()
+        self._phase_ms = _RANDOM.getrandbits(30)
         self._after_window_ms = _RANDOM.randint(10, 30)
         self._cut_at_ms = 0
         self._cut_due = self._watermark_due = False
@@ -237,9 +238,9 @@ class Sender:
 
     def _next_cut_ms(self, link: Link, now: int) -> int:
         """At the interval, or as soon as the watermark can end a window."""
-        interval_ms, window_ms = max(self._settings.batch_interval_ms, self._asked_interval_ms), link.greeting.window_ms
+        window_ms = link.greeting.window_ms
         window_ends_in_ms = window_ms - (now + link.clock.offset_ms - self._watermark.trails_ms - self._after_window_ms) % window_ms
-        return now + min(interval_ms - (now + int(self._phase * interval_ms)) % interval_ms, window_ends_in_ms)
+        return now + next_cut_in_ms(now + self._phase_ms, self._settings.batch_interval_ms, self._asked_interval_ms, window_ms, window_ends_in_ms)
 
     def _send(self, link: Link) -> None:
         outbox = self.outbox
