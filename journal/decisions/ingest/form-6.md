@@ -77,7 +77,6 @@ Nor did a simpler loop for writing the unary part. Moving a field out of the loo
 ## Labels and amounts
 
 Their columns are part of the form, and cost nothing when absent. `BatchBuilder`, the cursor and the splitter carry them, and they are left out of a digest of values, so a retry may add them.
-No client offers them yet, since no replay gives them back. `Event` is part of the Java client's API, so its new fields wait too, in [labels-in-event.patch](form-6/labels-in-event.patch).
 
 ## How it is tested
 

@@ -1,5 +1,8 @@
 package dev.magpie.protocol;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How much money, or of anything else, a request was about. Units are never converted.
  *
@@ -10,6 +13,24 @@ public record Amount(long value, String unit) {
   public static final long LIMIT = 1L << 48;
 
   public Amount {
+    check(value, unit);
+  }
+
+  /** Null if either part is bad, since a sum without its unit would mislead. */
+  public static @Nullable Amount orIgnored(long value, String unit, Consumer<Refusal> ignored) {
+    try {
+      return new Amount(value, unit);
+    } catch (Refusal fault) {
+      ignored.accept(fault);
+      return null;
+    }
+  }
+
+  public static Refusal onlyUnit() {
+    return Refusal.invalid("unit", "needs an amount");
+  }
+
+  static void check(long value, String unit) {
     if (value < 0 || value >= LIMIT) {
       throw outOfRange();
     }
@@ -19,6 +40,6 @@ public record Amount(long value, String unit) {
   }
 
   static Refusal outOfRange() {
-    return Refusal.invalid("amount", "must lie in [0, 2^48)");
+    return Refusal.invalid("amount", "must be a whole number in [0, 2^48)");
   }
 }

@@ -50,6 +50,8 @@ public final class BatchBuilder {
         event.region(),
         event.latencyUs(),
         event.failed());
+    Long amount = event.amount();
+    describeLast(event.labels(), amount == null ? null : new Amount(amount, event.unit()));
   }
 
   /** Adds an event that did not fail. */
@@ -104,10 +106,31 @@ public final class BatchBuilder {
 
   /** Gives the event that was added last these, which only {@link Batch#CODED_FORM} can hold. */
   public void describeLast(Labels labels, @Nullable Amount amount) {
+    describe(size - 1, labels, amount);
+  }
+
+  /** The same for any event that has been added. */
+  public void describe(int event, Labels labels, @Nullable Amount amount) {
     if (!labels.isEmpty() || amount != null) {
       extras = extras == null ? new EventExtras() : extras;
-      extras.set(size - 1, labels, amount);
+      extras.set(event, labels, amount);
     }
+  }
+
+  /**
+   * The events with their labels and amounts, or null if no batch can hold those.
+   *
+   * @param bare the same events without, which lend the batch all else
+   */
+  public @Nullable Batch describedIfFitting(Batch bare) {
+    if (extras == null) {
+      return bare;
+    }
+    if (extras.tupleBytes() > Batch.MAX_BYTES || regions.size() > Batch.MAX_LISTED_REGIONS) {
+      return null;
+    }
+    byte[] bytes = toBytes(bare.id(), bare.settledBelow());
+    return bytes.length > Batch.MAX_BYTES ? null : bare.withEventsOf(bytes);
   }
 
   private void reserveFlags(int count) {

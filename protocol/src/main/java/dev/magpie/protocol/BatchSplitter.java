@@ -92,9 +92,7 @@ public final class BatchSplitter {
       builder.flagLast(flags[i]);
       builder.describeLast(extras.labelsOf(i), extras.amountOf(i));
     }
-    byte[] bytes = builder.toBytes(batch.id(), batch.settledBelow());
-    Batch whole = Batch.parsePiece(bytes, batch.retryInfo(), batch.limits());
-    return rows.spans().size() == 0 ? whole : whole.withSpans(rows.spans());
+    return rows.withEventsOf(builder.toBytes(batch.id(), batch.settledBelow()));
   }
 
   /** The same without labels and amounts. */

@@ -1,14 +1,23 @@
 package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** One request. Building one with a bad field throws a {@link Refusal} that names the field. */
+/**
+ * One request. Building one with a bad field throws a {@link Refusal} that names the field.
+ *
+ * @param unit of the amount. It may be empty, and must be if there is no amount
+ */
 public record Event(
     long timeMs,
     String merchant,
     String region,
     long latencyUs,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean failed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean failed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Labels labels,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long amount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String unit) {
   /** Latencies lie below this. */
   public static final long LATENCY_LIMIT_US = 1L << 40;
 
@@ -19,11 +28,38 @@ public record Event(
     checkNumbers(timeMs, latencyUs);
     Names.check("merchant", merchant);
     Names.check("region", region);
+    // JSON leaves them out when they are empty.
+    labels = Objects.requireNonNullElse(labels, Labels.NONE);
+    unit = Objects.requireNonNullElse(unit, "");
+    if (amount != null) {
+      Amount.check(amount, unit);
+    } else if (!unit.isEmpty()) {
+      throw Amount.onlyUnit();
+    }
+  }
+
+  /** A request without labels or an amount. */
+  public Event(long timeMs, String merchant, String region, long latencyUs, boolean failed) {
+    this(timeMs, merchant, region, latencyUs, failed, Labels.NONE, null, "");
   }
 
   /** A request that did not fail. */
   public Event(long timeMs, String merchant, String region, long latencyUs) {
     this(timeMs, merchant, region, latencyUs, false);
+  }
+
+  /** The same request, with these in place of its labels and its amount. */
+  public Event describedBy(Labels others, @Nullable Amount other) {
+    Long value = other == null ? null : other.value();
+    return new Event(
+        timeMs,
+        merchant,
+        region,
+        latencyUs,
+        failed,
+        others,
+        value,
+        other == null ? "" : other.unit());
   }
 
   public static void checkNumbers(long timeMs, long latencyUs) {

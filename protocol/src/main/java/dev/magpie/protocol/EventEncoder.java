@@ -148,7 +148,7 @@ final class EventEncoder {
       spreadOverEvents(nameOfEvent, count);
     }
     int[] own = hashes;
-    int ownCount = writeNumbers(own);
+    int ownCount = writeNumbers(own, EVENTS_FOR_EACH_SPARED);
     for (int i = 0; i < ownCount; i++) {
       own[i] = names[nameOfEvent == null ? own[i] : (int) nameOfEvent[own[i]]];
     }
@@ -203,15 +203,18 @@ final class EventEncoder {
 
   private void writeLabels(EventExtras extras) {
     Map<Labels, Integer> firsts = new HashMap<>();
+    int longest = 0;
     for (int i = 0; i < size; i++) {
       Labels tuple = extras.labelsOf(i);
       int rank = list.index().rankOf(tuple);
       Integer first = rank < 0 ? firsts.putIfAbsent(tuple, i) : null;
       events.numbers[i] = rank >= 0 ? rank : ~(first == null ? i : first);
+      longest = first == null ? longest : Math.max(longest, tuple.encodedBytes());
     }
     int[] own = events.hashes;
     List<Labels> tuples = new ArrayList<>();
-    for (int i = 0, count = writeNumbers(own); i < count; i++) {
+    // Repeats lengthen each listed number by about a bit.
+    for (int i = 0, count = writeNumbers(own, Byte.SIZE * longest); i < count; i++) {
       tuples.add(extras.labelsOf(own[i]));
     }
     tuples.forEach(tuple -> tuple.writeTo(out));
@@ -224,7 +227,7 @@ final class EventEncoder {
    * @param own gets an event for each of the batch's own names
    * @return how many those are
    */
-  private int writeNumbers(int[] own) {
+  private int writeNumbers(int[] own, int eventsForEachSpared) {
     int[] numbers = events.numbers;
     // By first event: how many more have its name, and later its number.
     long[] tallies = events.timesMs;
@@ -242,7 +245,7 @@ final class EventEncoder {
         }
       }
     }
-    repeated = EVENTS_FOR_EACH_SPARED * spared < size ? 0 : repeated;
+    repeated = eventsForEachSpared * spared < size ? 0 : repeated;
     for (int j = 0; j < repeated; j++) {
       repeats[j] |= -tallies[(int) repeats[j]] << Integer.SIZE;
     }

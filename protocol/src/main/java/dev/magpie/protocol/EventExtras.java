@@ -1,6 +1,7 @@
 package dev.magpie.protocol;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ final class EventExtras {
       }
       amounts.set(event, amount);
     }
+  }
+
+  /** What the distinct tuples take when they are spelt out. */
+  long tupleBytes() {
+    return new HashSet<>(labels).stream().mapToLong(Labels::encodedBytes).sum();
   }
 
   @Nullable Amount amountOf(int event) {

@@ -2,11 +2,15 @@ package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,29 +26,80 @@ public final class Labels implements Comparable<Labels> {
   public static final Labels NONE = new Labels(new String[0]);
 
   private static final String FIELD = "labels";
+  private static final String KEY_FORM = "[a-z][a-z0-9_]{0,31}";
 
   // Keys and values in turn.
   private final String[] texts;
   private final int hash;
+  private final int encodedBytes;
 
   private Labels(String[] texts) {
     this.texts = texts;
     this.hash = Arrays.hashCode(texts);
+    int bytes = 1;
+    for (String text : texts) {
+      int length = Names.bytesOf(text);
+      bytes += length + (length < 128 ? 1 : 2);
+    }
+    this.encodedBytes = bytes;
   }
 
   /** Throws a {@link Refusal} if a key or a value is bad, or if they are too many. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Labels of(Map<String, String> labels) {
-    if (labels.size() > MAX_COUNT) {
-      throw Refusal.invalid(FIELD, "must be at most " + MAX_COUNT);
+    return NONE.with(
+        labels,
+        fault -> {
+          throw fault;
+        });
+  }
+
+  /**
+   * These labels and some others, which win where a key is the same. A number stands for its text.
+   * A bad label is left out, and so are those beyond the eighth, in the order of their keys.
+   *
+   * @param ignored is told of each that is left out, with the field {@code labels.KEY}
+   */
+  public Labels with(Map<String, ?> others, Consumer<Refusal> ignored) {
+    if (others.isEmpty()) {
+      return this;
     }
-    String[] texts = new String[2 * labels.size()];
+    SortedMap<String, String> all = new TreeMap<>(asMap());
+    List<Map.Entry<String, ?>> added = new ArrayList<>(others.entrySet());
+    added.sort(Comparator.comparing(label -> String.valueOf(label.getKey())));
+    for (Map.Entry<String, ?> label : added) {
+      String key = label.getKey();
+      Object value = label.getValue();
+      String text =
+          value instanceof CharSequence || value instanceof Number ? value.toString() : "";
+      if (key == null || !isKey(key)) {
+        ignored.accept(fault(key, "must have a key of the form " + KEY_FORM));
+      } else if (!Names.isValid(text)) {
+        ignored.accept(fault(key, Names.RULE + ", or a number"));
+      } else if (all.size() == MAX_COUNT && !all.containsKey(key)) {
+        ignored.accept(tooMany(key));
+      } else {
+        all.put(key, text);
+      }
+    }
+    String[] joined = new String[2 * all.size()];
     int at = 0;
-    for (Map.Entry<String, String> label : new TreeMap<>(labels).entrySet()) {
-      texts[at++] = checkKey(label.getKey());
-      texts[at++] = Names.check(FIELD, label.getValue());
+    for (Map.Entry<String, String> label : all.entrySet()) {
+      joined[at++] = label.getKey();
+      joined[at++] = label.getValue();
     }
-    return at == 0 ? NONE : new Labels(texts);
+    return at == 0 ? NONE : new Labels(joined);
+  }
+
+  public static Refusal tooMany(String key) {
+    return fault(key, "is one too many: labels must be at most " + MAX_COUNT);
+  }
+
+  /** A bad key may be long, so only its start is quoted. */
+  public static Refusal fault(@Nullable String key, String fault) {
+    String name = String.valueOf(key);
+    return Refusal.invalid(
+        FIELD + "." + name.substring(0, Math.min(name.length(), 2 * MAX_KEY_BYTES)), fault);
   }
 
   static Labels read(ByteSource in) {
@@ -78,7 +133,7 @@ public final class Labels implements Comparable<Labels> {
 
   private static String checkKey(String key) {
     if (!isKey(key)) {
-      throw Refusal.invalid(FIELD, "must have keys of the form [a-z][a-z0-9_]{0,31}");
+      throw Refusal.invalid(FIELD, "must have keys of the form " + KEY_FORM);
     }
     return key;
   }
@@ -97,6 +152,21 @@ public final class Labels implements Comparable<Labels> {
 
   public String value(int index) {
     return texts[2 * index + 1];
+  }
+
+  /** Null if it has no such key. */
+  public @Nullable String get(String key) {
+    for (int at = 0; at < texts.length; at += 2) {
+      if (texts[at].equals(key)) {
+        return texts[at + 1];
+      }
+    }
+    return null;
+  }
+
+  /** What the tuple takes where it is spelt out. */
+  public int encodedBytes() {
+    return encodedBytes;
   }
 
   @JsonValue

@@ -246,6 +246,11 @@ public final class NameList {
     return index().rankOf(bytes, offset, length, NameBytes.hashOf(bytes, offset, length));
   }
 
+  /** The tuple's rank, or -1. */
+  public int find(Labels tuple) {
+    return index().rankOf(tuple);
+  }
+
   NameIndex index() {
     NameIndex known = index;
     if (known == null) {

@@ -9,20 +9,30 @@ public final class Names {
 
   /** Returns the name, or throws a {@link Refusal} that blames the field. */
   public static String check(String field, String name) {
+    if (!isValid(name)) {
+      throw Refusal.invalid(field, RULE);
+    }
+    return name;
+  }
+
+  public static boolean isValid(String name) {
+    int bytes = bytesOf(name);
+    return bytes >= 1 && bytes <= MAX_BYTES;
+  }
+
+  /** As UTF-8. It is exact only for a valid name, and otherwise 0 or too large for one. */
+  static int bytesOf(String name) {
     int bytes = 0;
     for (int i = 0; i < name.length() && bytes <= MAX_BYTES; ) {
       int point = name.codePointAt(i);
       // Encoding would turn a lone surrogate into '?', and so count it under another name.
       if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
-        throw Refusal.invalid(field, RULE);
+        return 0;
       }
       bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
       i += Character.charCount(point);
     }
-    if (bytes < 1 || bytes > MAX_BYTES) {
-      throw Refusal.invalid(field, RULE);
-    }
-    return name;
+    return bytes;
   }
 
   /** What people put around the fields of CSV. A name that begins or ends with it is quoted. */

@@ -1,17 +1,39 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** Says that all of a batch is saved: each event in its own window, unless it is listed. */
-public record Receipt(int saved, List<Redated> redated) {
+/**
+ * Says that all of a batch is saved: each event in its own window, unless it is listed.
+ *
+ * @param ignored the labels and amounts without which events were saved. Only JSON can have any,
+ *     since a client library checks them itself
+ * @param ignoredUnlisted how many more there are than that list has room for
+ */
+public record Receipt(
+    int saved,
+    List<Redated> redated,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ignored> ignored,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ignoredUnlisted) {
+  public static final int MAX_IGNORED = 10_000;
+
+  /** The event at this index of the batch is saved without this field. */
+  public record Ignored(int index, String field, String detail) {}
+
   /** The event at this index of the batch counts in this window. */
   public record Redated(int index, long window) {}
 
   public Receipt {
     redated = redated instanceof Packed ? redated : List.copyOf(redated);
+    // JSON leaves it out when it is empty.
+    ignored = ignored == null ? List.of() : List.copyOf(ignored);
+  }
+
+  public Receipt(int saved, List<Redated> redated) {
+    this(saved, redated, List.of(), 0);
   }
 
   /**

@@ -120,6 +120,21 @@ class CodedEventsTest {
     assertThat(refusal.detail()).containsPattern(complaint);
   }
 
+  @Test
+  void anEventKeepsItsLabelsAndItsAmountInABatchAndInJson() throws Exception {
+    Event bare = new Event(1, "m", "eu", 2);
+    Event described = bare.describedBy(Labels.of(Map.of("v", "42")), new Amount(129, "USD"));
+    String json = "{\"time_ms\":1,\"merchant\":\"m\",\"region\":\"eu\",\"latency_us\":2";
+
+    assertThat(Batch.of(ID, List.of(bare, described)).events()).containsExactly(bare, described);
+    assertThat(Json.toBytes(bare)).asString().isEqualTo(json + "}");
+    assertThat(Json.toBytes(described))
+        .asString()
+        .isEqualTo(json + ",\"labels\":{\"v\":\"42\"},\"amount\":129,\"unit\":\"USD\"}");
+    assertThat(Json.read(Json.toBytes(bare), Event.class)).isEqualTo(bare);
+    assertThat(Json.read(Json.toBytes(described), Event.class)).isEqualTo(described);
+  }
+
   private static NameList listOf(int merchants) {
     List<String> names = IntStream.range(0, merchants).mapToObj(rank -> "m" + rank).toList();
     return NameList.of(7, List.of("eu"), names, List.of());

@@ -9,11 +9,14 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Labels;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -22,7 +25,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the body of {@code POST /v1/events}. It guesses nothing, and names the field at fault. */
 public final class BatchJson {
@@ -39,15 +46,37 @@ public final class BatchJson {
           .build();
 
   static final List<String> BATCH_KEYS =
-      List.of("source", "session", "sequence", "events", "may_differ", "watermark_ms", "stamp_ms");
+      List.of(
+          "source",
+          "session",
+          "sequence",
+          "events",
+          "may_differ",
+          "watermark_ms",
+          "stamp_ms",
+          "labels");
   static final int REQUIRED_BATCH_KEYS = 4;
   static final List<String> EVENT_KEYS =
-      List.of("time_ms", "merchant", "region", "latency_us", "failed");
+      List.of("time_ms", "merchant", "region", "latency_us", "failed", "labels", "amount", "unit");
   static final int REQUIRED_EVENT_KEYS = 4;
+
+  /** Nothing about these refuses a batch. */
+  private static final Set<String> FORGIVEN_KEYS = Set.of("labels", "amount", "unit");
+
+  /** Of an object with more labels than this, the others are not even looked at. */
+  private static final int MAX_READ_LABELS = 64;
+
+  /** A batch, and what its {@link Receipt} must say was left out of it. */
+  public record Parsed(Batch batch, List<Receipt.Ignored> ignored, long ignoredUnlisted) {
+    public Receipt complete(Receipt receipt) {
+      return new Receipt(receipt.saved(), receipt.redated(), ignored, ignoredUnlisted);
+    }
+  }
 
   /** A batch as far as it has been read. */
   static final class Fields {
     final BatchBuilder events;
+    final JsonLabels labels = new JsonLabels();
     String source = "";
     String session = "";
     long sequence;
@@ -65,11 +94,12 @@ public final class BatchJson {
       }
     }
 
-    Batch toBatch() {
+    Parsed toBatch(boolean takesLabels) {
       Batch batch =
           Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
               .withWatermark(watermarkMs);
-      return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
+      Batch bare = Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
+      return labels.finish(bare, events, takesLabels);
     }
   }
 
@@ -80,17 +110,29 @@ public final class BatchJson {
     this.json = json;
   }
 
-  /** Returns the batch, or throws a {@link Refusal}. */
+  /**
+   * Returns the batch, or throws a {@link Refusal}.
+   *
+   * @param takesLabels false if the cluster cannot keep labels and amounts yet
+   */
+  public static Parsed read(byte[] body, boolean takesLabels) {
+    Parsed plain = PlainBatchJson.tryRead(body, takesLabels);
+    return plain != null ? plain : readAny(body, takesLabels);
+  }
+
   public static Batch parse(byte[] body) {
-    Batch plain = PlainBatchJson.tryParse(body);
-    return plain != null ? plain : parseAny(body);
+    return read(body, true).batch();
   }
 
   /** The same without the quick way for plain bodies. */
   public static Batch parseAny(byte[] body) {
+    return readAny(body, true).batch();
+  }
+
+  static Parsed readAny(byte[] body, boolean takesLabels) {
     try {
       // Jackson's own decoder lets overlong forms through, and takes some input for UTF-16.
-      return parse(body, UTF_8.newDecoder(), false);
+      return parse(body, UTF_8.newDecoder(), false).toBatch(takesLabels);
     } catch (CharacterCodingException notUtf8) {
       throw blameEncoding(body);
     } catch (IOException e) {
@@ -102,7 +144,8 @@ public final class BatchJson {
   private static Refusal blameEncoding(byte[] body) {
     CharsetDecoder lenient = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
     try {
-      parse(body, lenient.replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE)), false);
+      parse(body, lenient.replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE)), false)
+          .toBatch(false);
     } catch (Refusal refusal) {
       if (refusal.field() != null) {
         return refusal;
@@ -117,7 +160,7 @@ public final class BatchJson {
     return new Refusal(Refusal.INVALID, null, "the body is not UTF-8");
   }
 
-  private static Batch parse(byte[] body, CharsetDecoder decoder, boolean pruned)
+  private static Fields parse(byte[] body, CharsetDecoder decoder, boolean pruned)
       throws IOException {
     try (JsonParser json =
         FACTORY.createParser(new InputStreamReader(new ByteArrayInputStream(body), decoder))) {
@@ -135,9 +178,9 @@ public final class BatchJson {
     }
   }
 
-  private Batch readBatch() throws IOException {
+  private Fields readBatch() throws IOException {
     json.nextToken();
-    Keys keys = new Keys(BATCH_KEYS, REQUIRED_BATCH_KEYS);
+    Keys keys = new Keys(BATCH_KEYS, REQUIRED_BATCH_KEYS, JsonLabels.BATCH);
     while (keys.next()) {
       switch (json.currentName()) {
         case "source" -> batch.source = text();
@@ -151,13 +194,14 @@ public final class BatchJson {
         case "may_differ" -> batch.mayDiffer = flag();
         case "watermark_ms" -> batch.watermarkMs = number();
         case "stamp_ms" -> batch.stampMs = number();
+        case "labels" -> batch.labels.describe(JsonLabels.BATCH, labels(keys), null);
         default -> readEvents();
       }
     }
     if (json.nextToken() != null) {
       throw invalid("holds more than one JSON value");
     }
-    return batch.toBatch();
+    return batch;
   }
 
   private void readEvents() throws IOException {
@@ -171,27 +215,81 @@ public final class BatchJson {
   }
 
   private Event readEvent() throws IOException {
-    Keys keys = new Keys(EVENT_KEYS, REQUIRED_EVENT_KEYS);
+    Keys keys = new Keys(EVENT_KEYS, REQUIRED_EVENT_KEYS, batch.events.size());
     long timeMs = 0;
     String merchant = "";
     String region = "";
     long latencyUs = 0;
     boolean failed = false;
+    Labels labels = Labels.NONE;
+    Long amount = null;
+    String unit = "";
     while (keys.next()) {
       switch (json.currentName()) {
         case "time_ms" -> timeMs = number();
         case "merchant" -> merchant = text();
         case "region" -> region = text();
         case "failed" -> failed = flag();
+        case "labels" -> labels = labels(keys);
+        case "amount" -> amount = amount();
+        case "unit" -> unit = unit();
         default -> latencyUs = number();
       }
     }
+    if (amount == null && !unit.isEmpty()) {
+      keys.ignore(Amount.onlyUnit());
+    }
+    batch.labels.describe(
+        keys.event, labels, amount == null ? null : Amount.orIgnored(amount, unit, keys::ignore));
     try {
       return new Event(timeMs, merchant, region, latencyUs, failed);
     } catch (Refusal refusal) {
       String event = path() + ".";
       throw new Refusal(refusal.status(), event + refusal.field(), event + refusal.detail());
     }
+  }
+
+  private Labels labels(Keys keys) throws IOException {
+    if (!json.isExpectedStartObjectToken()) {
+      if (!json.hasToken(JsonToken.VALUE_NULL)) {
+        keys.ignore(Refusal.invalid("labels", "must be a JSON object"));
+      }
+      json.skipChildren();
+      return Labels.NONE;
+    }
+    Map<String, String> given = new HashMap<>();
+    for (String key; (key = json.nextFieldName()) != null; json.skipChildren()) {
+      JsonToken value = json.nextToken();
+      if (given.containsKey(key)) {
+        keys.ignore(Labels.fault(key, "is given twice"));
+      } else if (given.size() == MAX_READ_LABELS) {
+        keys.ignore(Labels.tooMany(key));
+      } else {
+        given.put(key, value.isNumeric() || value == JsonToken.VALUE_STRING ? json.getText() : "");
+      }
+    }
+    return Labels.NONE.with(given, keys::ignore);
+  }
+
+  /** What is no whole number is given as one that is out of range. */
+  private @Nullable Long amount() throws IOException {
+    if (json.hasToken(JsonToken.VALUE_NULL)) {
+      return null;
+    }
+    boolean whole =
+        json.hasToken(JsonToken.VALUE_NUMBER_INT)
+            && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+    json.skipChildren();
+    return whole ? json.getLongValue() : -1;
+  }
+
+  /** What is no string is given as one that is no name. */
+  private String unit() throws IOException {
+    if (json.hasToken(JsonToken.VALUE_STRING)) {
+      return json.getText();
+    }
+    json.skipChildren();
+    return json.hasToken(JsonToken.VALUE_NULL) ? "" : String.valueOf(Character.MIN_SURROGATE);
   }
 
   private String text() throws IOException {
@@ -225,14 +323,20 @@ public final class BatchJson {
   private final class Keys {
     private final List<String> known;
     private final int required;
+    private final int event;
     private int seenBits;
 
-    Keys(List<String> known, int required) {
+    Keys(List<String> known, int required, int event) {
+      this.event = event;
       this.known = known;
       this.required = required;
       if (!json.isExpectedStartObjectToken()) {
         throw invalid("must be a JSON object");
       }
+    }
+
+    void ignore(Refusal fault) {
+      batch.labels.ignore(event, fault);
     }
 
     /** Moves to the value of the next known key, past any others. */
@@ -241,11 +345,14 @@ public final class BatchJson {
         json.nextToken();
         int index = known.indexOf(key);
         if (index >= 0) {
-          if ((seenBits & (1 << index)) != 0) {
+          if ((seenBits & (1 << index)) == 0) {
+            seenBits |= 1 << index;
+            return true;
+          }
+          if (!FORGIVEN_KEYS.contains(key)) {
             throw invalid("is given twice");
           }
-          seenBits |= 1 << index;
-          return true;
+          ignore(Refusal.invalid(key, "is given twice"));
         }
       }
       int missing = Integer.numberOfTrailingZeros(~seenBits);
@@ -284,7 +391,7 @@ public final class BatchJson {
   }
 
   /** Text that quotes the caller's input may be long, or hold lone surrogates. */
-  private static String printable(String text) {
+  static String printable(String text) {
     return new String(text.substring(0, Math.min(200, text.length())).getBytes(UTF_8), UTF_8);
   }
 }

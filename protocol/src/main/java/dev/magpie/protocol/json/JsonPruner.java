@@ -11,14 +11,17 @@ import java.util.regex.Pattern;
 
 /**
  * Blanks out of a body what exceeds the parser's limits, and can therefore only be ignored or
- * wrong: deep values, and the ends of long keys and numbers. It checks their syntax with one bit
- * for each open level, where the parser would keep an object.
+ * wrong: deep values, and the ends of long keys, strings and numbers. It checks their syntax with
+ * one bit for each open level, where the parser would keep an object.
  */
 final class JsonPruner {
   /** A batch's own fields are neither as deep nor as long. */
   private static final int KEPT_LEVELS = 8;
 
-  private static final int KEPT_BYTES = 100;
+  private static final int KEPT_BYTES = 200;
+
+  /** Longer than any name, even if each of its bytes is an escape. */
+  private static final int KEPT_STRING_BYTES = 1024;
 
   // Every repetition is possessive, so that a match needs no stack.
   private static final Pattern STRING =
@@ -85,6 +88,8 @@ final class JsonPruner {
     int from = read(first == '"' ? string : literal);
     if (first != '"' && at - from > KEPT_BYTES) {
       replace(from, "9".repeat(KEPT_BYTES));
+    } else if (at - from > KEPT_STRING_BYTES) {
+      replace(from, '"' + "x".repeat(KEPT_BYTES) + '"');
     }
     return false;
   }

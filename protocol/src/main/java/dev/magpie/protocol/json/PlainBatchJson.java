@@ -1,13 +1,18 @@
 package dev.magpie.protocol.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Words;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,27 +26,32 @@ public final class PlainBatchJson {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MAX_DIGITS = 18;
   private static final int END = -1;
+  // A bit each for the labels, the amount and the unit.
+  private static final int DESCRIBING_KEYS = 0b111 << 5;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(Long.BYTES + 1).toArray();
 
   private static final Key[] BATCH_KEYS = keysOf(BatchJson.BATCH_KEYS);
   private static final Key[] EVENT_KEYS = keysOf(BatchJson.EVENT_KEYS);
 
-  /** With its quotes, which make it 8 to 16 bytes long. */
-  private record Key(int length, long firstWord, long lastWord) {
+  /** With its quotes, which make it at most 16 bytes long. A short one has no last word. */
+  private record Key(int length, long mask, long firstWord, long lastWord) {
     static Key of(String name) {
       byte[] bytes = ('"' + name + '"').getBytes(UTF_8);
       if (bytes.length > 2 * Long.BYTES) {
         throw new IllegalArgumentException(name + " does not fit two words");
       }
-      return new Key(
-          bytes.length, Words.get(bytes, 0), Words.get(bytes, bytes.length - Long.BYTES));
+      int last = bytes.length - Long.BYTES;
+      return last < 0
+          ? new Key(bytes.length, -1L >>> (-8 * last), Words.get(Arrays.copyOf(bytes, 8), 0), 0)
+          : new Key(bytes.length, -1, Words.get(bytes, 0), Words.get(bytes, last));
     }
   }
 
   private final byte[] json;
   private final BatchJson.Fields batch;
-  // The regions so far, each in a slot that its last bytes pick, and where each stood in the input.
+  // The regions and units so far, each in a slot that its last bytes pick, and where each stood in
+  // the input.
   private final String[] regions = new String[32];
   private final int[] regionOffsets = new int[regions.length];
   private int at;
@@ -54,6 +64,12 @@ public final class PlainBatchJson {
   private final int[] gapOffsets = new int[EVENT_KEYS.length];
   private final int[] gapLengths = new int[EVENT_KEYS.length];
 
+  // Of the event that is being read. The amount is negative if it has none.
+  private Labels labels = Labels.NONE;
+  private long amount = -1;
+  private String unit = "";
+  private final Map<String, Labels> knownLabels = new HashMap<>();
+
   private PlainBatchJson(byte[] json) {
     this.json = json;
     batch = new BatchJson.Fields(json.length);
@@ -65,14 +81,19 @@ public final class PlainBatchJson {
 
   /** Null unless the body is plain and valid. */
   public static @Nullable Batch tryParse(byte[] body) {
+    BatchJson.Parsed parsed = tryRead(body, true);
+    return parsed == null ? null : parsed.batch();
+  }
+
+  static BatchJson.@Nullable Parsed tryRead(byte[] body, boolean takesLabels) {
     try {
-      return new PlainBatchJson(body).readBatch();
+      return new PlainBatchJson(body).readBatch().toBatch(takesLabels);
     } catch (Refusal notPlainOrInvalid) {
       return null;
     }
   }
 
-  private Batch readBatch() {
+  private BatchJson.Fields readBatch() {
     take('{');
     int seen = 0;
     do {
@@ -86,12 +107,13 @@ public final class PlainBatchJson {
         case "may_differ" -> batch.mayDiffer = flag();
         case "watermark_ms" -> batch.watermarkMs = number();
         case "stamp_ms" -> batch.stampMs = number();
+        case "labels" -> batch.labels.describe(JsonLabels.BATCH, labels(), null);
         case "" -> skipValue();
         default -> require(false);
       }
     } while (hasMoreBefore('}'));
     require(peek() == END && Integer.numberOfTrailingZeros(~seen) >= BatchJson.REQUIRED_BATCH_KEYS);
-    return batch.toBatch();
+    return batch;
   }
 
   private void readEvents() {
@@ -127,14 +149,63 @@ public final class PlainBatchJson {
         case 2 -> region = region();
         case 3 -> latencyUs = number();
         case 4 -> failed = flag();
-        default -> {
-          require(key == EVENT_KEYS.length);
-          skipValue();
-        }
+        default -> readOtherValue(key);
       }
     }
     require(Integer.numberOfTrailingZeros(~seen) >= BatchJson.REQUIRED_EVENT_KEYS);
+    if ((seen & DESCRIBING_KEYS) != 0) {
+      describeNextEvent();
+    }
     batch.events.add(timeMs, json, merchant, merchantLength, region, latencyUs, failed);
+  }
+
+  private void readOtherValue(int key) {
+    switch (key) {
+      case 5 -> labels = labels();
+      case 6 -> amount = number();
+      case 7 -> unit = nameFrom(string());
+      default -> skipValue();
+    }
+  }
+
+  private void describeNextEvent() {
+    require(amount >= 0 || unit.isEmpty());
+    batch.labels.describe(
+        batch.events.size(), labels, amount < 0 ? null : new Amount(amount, unit));
+    labels = Labels.NONE;
+    amount = -1;
+    unit = "";
+  }
+
+  /** Text that has been read before is not read again. */
+  private Labels labels() {
+    require(peek() == '{');
+    int start = at;
+    int end = start;
+    while (end < json.length && json[end] != '}') {
+      end++;
+    }
+    // A brace within a value ends the search too soon, but then nothing is known under that text.
+    Labels known = knownLabels.get(new String(json, start, end - start, ISO_8859_1));
+    if (known != null && end < json.length) {
+      at = end + 1;
+      return known;
+    }
+    Map<String, String> given = new HashMap<>();
+    at++;
+    if (peek() == '}') {
+      at++;
+    } else {
+      do {
+        String key = textFrom(string());
+        take(':');
+        String value = peek() == '"' ? textFrom(string()) : Long.toString(number());
+        require(given.put(key, value) == null && given.size() <= Labels.MAX_COUNT);
+      } while (hasMoreBefore('}'));
+    }
+    Labels read = Labels.of(given);
+    knownLabels.put(new String(json, start, at - 1 - start, ISO_8859_1), read);
+    return read;
   }
 
   /** As {@link #readKey}, from an event's start or from the end of a value. */
@@ -190,7 +261,7 @@ public final class PlainBatchJson {
   private String region() {
     if (!passes(lastRegionAt, lastRegionLength)) {
       lastRegionAt = at;
-      lastRegion = regionFrom(string());
+      lastRegion = nameFrom(string());
       lastRegionLength = at - lastRegionAt;
     }
     return lastRegion;
@@ -218,9 +289,10 @@ public final class PlainBatchJson {
   }
 
   private boolean isAt(Key key) {
-    return at + key.length <= json.length
-        && Words.get(json, at) == key.firstWord
-        && Words.get(json, at + key.length - Long.BYTES) == key.lastWord;
+    int last = key.length - Long.BYTES;
+    return at + Math.max(Long.BYTES, key.length) <= json.length
+        && (Words.get(json, at) & key.mask) == key.firstWord
+        && (last < 0 || Words.get(json, at + last) == key.lastWord);
   }
 
   /** Moves past a string, and returns where its content begins. */
@@ -254,7 +326,7 @@ public final class PlainBatchJson {
   }
 
   /** Compares with the closing quote, so that no name passes for a longer one. */
-  private String regionFrom(int start) {
+  private String nameFrom(int start) {
     int slot =
         (int) Words.fold(Words.get(json, at - Long.BYTES), GOLDEN_RATIO) & (regions.length - 1);
     int known = regionOffsets[slot];

@@ -3,9 +3,7 @@ package dev.magpie.server.api.routes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.json.BatchJson;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.Quota;
 import dev.magpie.server.api.Quota.Caller;
@@ -19,7 +17,6 @@ import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +68,8 @@ final class Parsers {
     patienceNanos = MILLISECONDS.toNanos(patienceMs);
   }
 
-  /** Parses a batch in JSON once it has credit, which it keeps until the action has answered. */
-  <T> CompletableFuture<T> withBatch(
-      Request request, BiFunction<Batch, Credit, CompletableFuture<T>> action) {
-    Work<T> work = (content, credit) -> action.apply(BatchJson.parse(content), credit);
+  /** Hands on a batch in JSON once it has credit, which it keeps until the work has answered. */
+  <T> CompletableFuture<T> withBatch(Request request, Work<T> work) {
     byte[] body = request.body();
     byte[] atHand = !request.gzipped() && body.length <= INLINE_BYTES ? body : null;
     if (request.credit() != null) {

@@ -11,6 +11,7 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowName;
 import dev.magpie.protocol.Withdrawal;
+import dev.magpie.protocol.json.BatchJson;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.Quota;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -67,12 +69,12 @@ public final class Routes {
 
   private void forSenders(Parsers parsers) {
     Traces traces = new Traces(backend, parsers, spans);
-    router.ingest("/v1/events", withBatch(parsers, backend::save));
+    router.ingest("/v1/events", withBatch(parsers, backend::save, BatchJson.Parsed::complete));
     // With time_only, the route tells the cluster's time and withdraws nothing, so a sender with a
     // wrong clock can still number its batches. Nothing was measured. Off, since the route is there
     // to withdraw. Use it in a sender with timed sessions. See
     // journal/bugs/0.4/clients/bridge-skip-discards-all.md.
-    Router.Handler withdraw = withBatch(parsers, backend::withdraw);
+    Router.Handler withdraw = withBatch(parsers, backend::withdraw, (parsed, saved) -> saved);
     router.ingest(
         "/v1/withdrawals",
         (request, none) ->
@@ -144,16 +146,19 @@ public final class Routes {
   }
 
   private <T> Router.Handler withBatch(
-      Parsers parsers, Function<Batch, CompletableFuture<T>> action) {
+      Parsers parsers,
+      Function<Batch, CompletableFuture<T>> action,
+      BiFunction<BatchJson.Parsed, T, T> complete) {
     return (request, none) -> {
       parsers.checkRate(request);
       return json(
           parsers.withBatch(
               request,
-              (sent, credit) -> {
-                Batch batch = request.grant().admit(sent);
+              (content, credit) -> {
+                BatchJson.Parsed parsed = BatchJson.read(content, backend.takesCodedForm());
+                Batch batch = request.grant().admit(parsed.batch());
                 credit.cover(Ingest.weightOf(batch, backend.layout()), batch.size());
-                return action.apply(batch);
+                return action.apply(batch).thenApply(answer -> complete.apply(parsed, answer));
               }));
     };
   }

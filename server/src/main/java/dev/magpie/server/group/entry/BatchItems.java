@@ -1,5 +1,7 @@
 package dev.magpie.server.group.entry;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
@@ -60,8 +62,9 @@ public final class BatchItems {
   }
 
   /**
-   * For format 11. A batch of form 6 keeps its bytes, and its list must be live. One of an older
-   * form is encoded against the newest list of its audience.
+   * Only once the upgrade is finalized. A batch of form 6 keeps its bytes, and its list must be
+   * live. One of an older form, or with labels or amounts and no list, is encoded against the
+   * newest list of its audience.
    *
    * @param logged gets each batch as a reader of the entry will
    */
@@ -75,7 +78,7 @@ public final class BatchItems {
         continue;
       }
       NameList list =
-          batch.coded() == null
+          batch.coded() == null || (batch.isDescribed() && batch.listId() == NameList.NO_ID)
               ? lists.newestOf(batch.limits().audience())
               : Objects.requireNonNull(lists.find(batch.listId()), "a batch's list is not live");
       CodedEvents body = CodedEvents.of(batch, list);
@@ -91,11 +94,12 @@ public final class BatchItems {
   }
 
   /**
-   * That format has no place for labels and amounts.
+   * For batches without labels and amounts.
    *
    * @param numbered the regions so far, in order, to which the batches' others are added
    */
   public static List<byte[]> ofFormat10(List<Batch> batches, Map<String, Integer> numbered) {
+    checkArgument(batches.stream().noneMatch(Batch::isDescribed), "labels would be dropped");
     List<Batch> spelt =
         batches.stream()
             .filter(batch -> batch.size() > 0)

@@ -7,7 +7,6 @@ import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.CodedEvents;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.TokenLimits;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.legacy.Format10Events;
 import dev.magpie.server.legacy.Format8Events;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ public final class EntryReader {
       return List.of();
     }
     List<byte[]> columns = BatchItems.eventsIn(entry.items());
-    if (entry.format() > Version.PREVIOUS_FORMAT) {
+    if (columns.size() == 1) {
       return readCoded(heads, columns.get(0));
     }
     if (columns.size() == Format8Events.COLUMNS) {

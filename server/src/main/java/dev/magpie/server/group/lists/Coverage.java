@@ -4,7 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.NameList;
 
-/** Measures how many events name a merchant of one list. */
+/** Measures how many of the events' merchants and tuples of labels are on one list. */
 final class Coverage {
   final NameList list;
   long events;
@@ -17,19 +17,23 @@ final class Coverage {
   void add(Batch batch) {
     events += batch.size();
     boolean byRanks = batch.listId() == list.id();
-    for (Batch.Cursor event = batch.cursor(); list.merchantCount() > 0 && event.next(); ) {
+    for (Batch.Cursor event = batch.cursor(); names() > 0 && event.next(); ) {
       // A sender that has only some of the list's pieces spells the other names.
       if ((byRanks && event.merchantIndex() < DecodedEvents.OWN)
           || list.find(event.merchantBytes(), event.merchantOffset(), event.merchantLength())
               >= 0) {
         listed++;
       }
+      listed += batch.hasLabels() && list.find(event.labels()) >= 0 ? 1 : 0;
     }
   }
 
-  /** The share of spelt names that the list spares, less its own, which each window logs again. */
+  private int names() {
+    return list.merchantCount() + list.tuples().size();
+  }
+
+  /** The names that the list spares an event, less its own, which each window logs again. */
   double worth(long eventsInWindow) {
-    return (double) listed / Math.max(1, events)
-        - (double) list.merchantCount() / Math.max(1, eventsInWindow);
+    return (double) listed / Math.max(1, events) - (double) names() / Math.max(1, eventsInWindow);
   }
 }

@@ -1,8 +1,10 @@
 package dev.magpie.server.group.lists;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
+import dev.magpie.protocol.TupleCounts;
 import dev.magpie.summary.counter.RepeatedKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -18,6 +20,7 @@ final class ListTrial {
   private static final int MAX_MERCHANTS = 16_383;
 
   private static final int MAX_NAME_BYTES = 400_000;
+  private static final int MAX_TUPLE_BYTES = 200_000;
   private static final int MAX_REGION_BYTES = 32_000;
 
   /** A name that comes less often in a window does not pay for its place in the log. */
@@ -35,11 +38,12 @@ final class ListTrial {
   private final long roomBytes;
   private final RepeatedKeys merchants;
   private final RepeatedKeys regions;
+  private final TupleCounts tuples;
   private @Nullable Coverage candidate;
   private long sampledMs;
   private long events;
 
-  /** The sample takes at most {@code roomBytes}, and the list less. */
+  /** The sample takes at most {@code roomBytes}, or half as much again with labels. */
   ListTrial(Audience audience, long nowMs, long windowMs, long roomBytes) {
     this.audience = audience;
     this.present = new Coverage(audience.list());
@@ -48,6 +52,7 @@ final class ListTrial {
     this.roomBytes = roomBytes;
     this.merchants = new RepeatedKeys(roomBytes);
     this.regions = new RepeatedKeys(roomBytes / 32);
+    this.tuples = new TupleCounts(roomBytes / 2);
   }
 
   void add(Batch batch) {
@@ -58,6 +63,9 @@ final class ListTrial {
     } else if (!merchants.isFull()) {
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         merchants.add(event.merchantBytes(), event.merchantOffset(), event.merchantLength());
+        if (batch.hasLabels()) {
+          tuples.add(event.labels());
+        }
       }
       for (String region : batch.regions()) {
         byte[] name = region.getBytes(StandardCharsets.UTF_8);
@@ -73,7 +81,9 @@ final class ListTrial {
       long nameBytes = Math.min(MAX_NAME_BYTES, roomBytes / 8);
       List<String> names = merchants.busiest(LEAST_COUNT, MAX_MERCHANTS, nameBytes);
       List<String> places = regions.busiest(LEAST_COUNT, NameList.MAX_REGIONS, MAX_REGION_BYTES);
-      candidate = new Coverage(NameList.of(idOf(seed, names, places), places, names, List.of()));
+      List<Labels> labels = tuples.busiest(LEAST_COUNT, Math.min(MAX_TUPLE_BYTES, nameBytes));
+      long id = Layout.hashOf(List.of(audience.name, seed, names, places, labels).toString()) | 1;
+      candidate = new Coverage(NameList.of(id, places, names, labels));
     }
     long testMs = nowMs - sampledMs;
     return candidate != null
@@ -82,15 +92,11 @@ final class ListTrial {
         : null;
   }
 
-  private long idOf(List<?> seed, List<String> names, List<String> places) {
-    return Layout.hashOf(List.of(audience.name, seed, names, places).toString()) | 1;
-  }
-
   long eventsInWindow(long nowMs) {
     return events * windowMs / Math.max(1, nowMs - beganMs);
   }
 
   long heapBytes() {
-    return merchants.heapBytes() + regions.heapBytes();
+    return merchants.heapBytes() + regions.heapBytes() + tuples.heapBytes();
   }
 }

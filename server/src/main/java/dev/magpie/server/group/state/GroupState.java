@@ -405,16 +405,18 @@ public final class GroupState {
     List<LoggedBatch> logged = new ArrayList<>(batches.size());
     Map<String, Integer> regions = new LinkedHashMap<>();
     NewLimits limits = limitsToState(batches, open, planned, regions);
+    // The log's format changes only at a seal. But labels come only once every node can read them.
+    boolean coded =
+        format > Version.PREVIOUS_FORMAT || batches.stream().anyMatch(Batch::isDescribed);
     List<byte[]> items =
-        format > Version.PREVIOUS_FORMAT
+        coded
             ? BatchItems.of(batches, lists, regions.keySet(), logged)
             : BatchItems.ofFormat10(batches, regions);
     GroupEntry entry =
         newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, items).stating(limits);
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
-    long recorded =
-        summarise(entry, format > Version.PREVIOUS_FORMAT ? logged : new EntryReader().read(entry));
+    long recorded = summarise(entry, coded ? logged : new EntryReader().read(entry));
     // An open window that is published or lost has no recorder.
     checkState(
         recorded == events || (recorded < events && recordedFrom > open.oldest()),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.json.BatchJson;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.contracts.runtime.HeapShares;
@@ -51,7 +52,7 @@ class ParsersTest {
       light =
           parsers.withBatch(
               requestWith(batch + " ".repeat(70_000)),
-              (parsed, credit) -> completedFuture(parsed.id().source()));
+              (content, credit) -> completedFuture(BatchJson.parse(content).id().source()));
     } finally {
       gate.complete(true);
     }

@@ -3,11 +3,14 @@ package dev.magpie.server.group.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
@@ -16,13 +19,16 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.group.Directories;
+import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LiveList;
 import dev.magpie.server.group.entry.LiveLists;
+import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.group.window.SlowLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -110,6 +116,28 @@ class LoggedListsTest {
     // That window has entries of both formats.
     assertThat(replayFrom(1).release(1).seal().toBytes())
         .isEqualTo(owner.release(1).seal().toBytes());
+  }
+
+  @Test
+  void labelsAreKeptBeforeTheFirstSealAfterFinalizing() {
+    format = Version.PREVIOUS_FORMAT;
+    seal(0, true);
+    save(NameList.NONE, false);
+    format = Version.FORMAT;
+    Labels labels = Labels.of(Map.of("v", "42"));
+    Event event = new Event(1, "m", "eu", 2).describedBy(labels, new Amount(129, "USD"));
+    Batch batch = Batch.of(new BatchId("api", "json", 0), List.of(event));
+    owner.sessions().add(batch, owner.openWindows());
+    owner.append(List.of(batch), owner.openWindows(), SlowLimits.NONE, this::append);
+    LoggedBatch logged = new EntryReader().read(GroupEntry.parse(log.get(log.size() - 1))).get(0);
+    DecodedEvents decoded = logged.loadInto(new DecodedEvents());
+    save(NameList.NONE, false);
+    seal(1, true);
+
+    assertThat(decoded.labelsOf(0, logged.list())).isEqualTo(labels);
+    assertThat(decoded.amountOf(0)).isEqualTo(new Amount(129, "USD"));
+    assertThat(replayFrom(0).release(0).seal().toBytes())
+        .isEqualTo(owner.release(0).seal().toBytes());
   }
 
   private LiveList listOf(long id) {
