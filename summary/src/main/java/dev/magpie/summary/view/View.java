@@ -9,6 +9,7 @@ import dev.magpie.summary.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,31 @@ public final class View {
   /** One table. Given a question, it is the view that would have kept the answer. */
   public static View of(Selection selection) {
     return new View(CHOSEN_KEYS, selection, DEFAULT_ROWS, 0);
+  }
+
+  /** The same from a user's words. With no merchants it takes them all. */
+  public static View of(List<String> by, Map<String, List<String>> where, List<String> merchants) {
+    Selection all = new Selection(by, setsOf(where));
+    if (merchants.isEmpty()) {
+      return of(all);
+    }
+    require(!where.containsKey(Selection.MERCHANT), "where names merchants, and so does the list");
+    return of(all.where(Selection.MERCHANT, Set.copyOf(merchants)));
+  }
+
+  /** An objective's view of all traffic, and then that of its merchants if it has any. */
+  public static List<View> objectives(
+      Map<String, List<String>> where, long underUs, List<String> merchants) {
+    View all = objective(setsOf(where), underUs);
+    return merchants.isEmpty()
+        ? List.of(all)
+        : List.of(all, objective(setsOf(where), underUs, Set.copyOf(merchants)));
+  }
+
+  private static Map<String, Set<String>> setsOf(Map<String, List<String>> where) {
+    Map<String, Set<String>> sets = new HashMap<>();
+    where.forEach((key, values) -> sets.put(key, values == null ? Set.of() : Set.copyOf(values)));
+    return sets;
   }
 
   /** One exact row, which counts the events that failed or took longer than this. */

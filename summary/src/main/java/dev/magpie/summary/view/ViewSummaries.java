@@ -29,6 +29,14 @@ public final class ViewSummaries {
     this.views = views.stream().sorted(Comparator.comparingLong(ViewSummary::id)).toList();
   }
 
+  /** Of windows {@code from} to {@code to} in which these shards had no event for the views. */
+  public static ViewSummaries empty(
+      List<View> views, long from, long to, ShardSet shards, int allShards) {
+    Coverage coverage = new Coverage(List.of(new Coverage.Run(from, to, shards, allShards)));
+    return new ViewSummaries(
+        views.stream().distinct().map(view -> ViewSummary.of(view, coverage, new Tally())).toList());
+  }
+
   /**
    * Joins any shards of any windows. The order of the parts does not matter.
    *

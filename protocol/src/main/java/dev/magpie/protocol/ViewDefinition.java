@@ -1,0 +1,68 @@
+package dev.magpie.protocol;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view or an objective, as a user defines it. The two kinds have separate names. The constructor
+ * throws a {@link Refusal} for a bad name or a null value.
+ *
+ * @param by the keys that split the events. An objective has none
+ * @param where an event must have one of the values of each key
+ * @param merchants if there are any, a view takes only their events, and an objective is also
+ *     counted for each of them
+ * @param fromWindow the window in which it was defined. The cluster sets it
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ViewDefinition(
+    String name,
+    List<String> by,
+    Map<String, List<String>> where,
+    List<String> merchants,
+    @Nullable Objective objective,
+    long fromWindow) {
+  /** Of views and objectives together, since each adds to the cost of every event. */
+  public static final int MAX_COUNT = 16;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  /**
+   * An event is good unless it failed or took longer than {@code underUs}.
+   *
+   * @param target the share of good events that a period must have
+   */
+  public record Objective(long underUs, double target, long periodMs) {}
+
+  /** The body of {@code GET /v1/views}. */
+  public record All(List<ViewDefinition> views) {}
+
+  public ViewDefinition {
+    if (name == null || !NAME.matcher(name).matches()) {
+      throw Refusal.invalid("name", "must have the form " + NAME);
+    }
+    by = textsOf("by", requireNonNullElse(by, List.of()));
+    where = requireNonNullElse(where, Map.of());
+    where.values().forEach(values -> textsOf("where", requireNonNullElse(values, List.of())));
+    merchants = textsOf("merchants", requireNonNullElse(merchants, List.of()));
+  }
+
+  private static List<String> textsOf(String field, List<String> texts) {
+    if (texts.stream().anyMatch(text -> text == null)) {
+      throw Refusal.invalid(field, "must not contain null");
+    }
+    return List.copyOf(texts);
+  }
+
+  public ViewDefinition from(long window) {
+    return new ViewDefinition(name, by, where, merchants, objective, window);
+  }
+
+  public boolean hasName(String other, boolean ofObjective) {
+    return name.equals(other) && (objective != null) == ofObjective;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.magpie.server.history.views;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
+import dev.magpie.protocol.ViewDefinition;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.contracts.runtime.SharedQuestion;
+import dev.magpie.summary.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The views and objectives that users have defined, in one record at the voters. Thread-safe. */
+public final class ViewCatalog {
+  private static final String NAME = "views";
+  private static final int MAX_BYTES = 900_000;
+  private static final long READ_PAUSE_MS = 20;
+  private static final long READ_PATIENCE_MS = 500;
+
+  /** A view has one summary. An objective has that of all traffic, and then its merchants'. */
+  public record Defined(ViewDefinition definition, List<View> views) {
+    private static Defined of(ViewDefinition it) {
+      try {
+        return new Defined(
+            it,
+            it.objective() == null
+                ? List.of(View.of(it.by(), it.where(), it.merchants()))
+                : View.objectives(it.where(), it.objective().underUs(), it.merchants()));
+      } catch (IllegalArgumentException fault) {
+        throw new Refusal(Refusal.INVALID, null, String.valueOf(fault.getMessage()));
+      }
+    }
+  }
+
+  private final Context context;
+  private final Documents documents;
+  private final Loop loop;
+  private final SharedQuestion<List<Defined>> latest;
+  private volatile List<Defined> known = List.of();
+  private int knownVersion = Documents.ABSENT;
+
+  ViewCatalog(Context context, Documents documents, Loop loop) {
+    this.context = context;
+    this.documents = documents;
+    this.loop = loop;
+    this.latest =
+        new SharedQuestion<>(
+            loop, READ_PAUSE_MS, () -> documents.readLatest(NAME).thenApplyAsync(this::learn, loop));
+  }
+
+  /** The built-in view, and then those of these definitions. */
+  public static List<View> viewsOf(List<Defined> all) {
+    return Stream.concat(Stream.of(View.LABELS), all.stream().flatMap(one -> one.views.stream()))
+        .distinct()
+        .toList();
+  }
+
+  /** With every change that was confirmed before the call; without voters, as last seen here. */
+  public CompletableFuture<List<Defined>> list() {
+    return orKnown(latest.ask());
+  }
+
+  /** The same without a vote, so it may lag by a moment. */
+  CompletableFuture<List<Defined>> listCached() {
+    return orKnown(documents.readCached(NAME).thenApplyAsync(this::learn, loop));
+  }
+
+  private CompletableFuture<List<Defined>> orKnown(CompletableFuture<List<Defined>> read) {
+    if (known.isEmpty()) {
+      return Retry.refusing(read);
+    }
+    CompletableFuture<List<Defined>> answer = read.exceptionally(failure -> known);
+    loop.schedule(READ_PATIENCE_MS, () -> answer.complete(known));
+    return answer;
+  }
+
+  List<Defined> known() {
+    return known;
+  }
+
+  private List<Defined> learn(Documents.Document stored) {
+    if (stored.version() > knownVersion) {
+      known = definitionsIn(stored).stream().map(Defined::of).toList();
+      knownVersion = stored.version();
+    }
+    return known;
+  }
+
+  private static List<ViewDefinition> definitionsIn(Documents.Document stored) {
+    return stored.parse(ViewDefinition.All.class, new ViewDefinition.All(List.of())).views();
+  }
+
+  /**
+   * Defines it from {@link ViewDefinition#fromWindow} on, in the place of any with its name. If
+   * that one counts the same events, its first window stays.
+   */
+  public CompletableFuture<List<Defined>> put(ViewDefinition wanted) {
+    if (context.format() < Version.FORMAT) {
+      throw Refusal.conflict("views and objectives need magpie upgrade --finalize first");
+    }
+    List<View> views = Defined.of(wanted).views;
+    return change(
+        all -> {
+          long from = wanted.fromWindow();
+          for (ViewDefinition old : List.copyOf(all)) {
+            if (old.hasName(wanted.name(), wanted.objective() != null)) {
+              from = Defined.of(old).views.get(0).equals(views.get(0)) ? old.fromWindow() : from;
+              all.remove(old);
+            }
+          }
+          all.add(wanted.from(from));
+        });
+  }
+
+  /** What is stored of it stays, and is found again if the same is defined later. */
+  public CompletableFuture<List<Defined>> remove(String name, boolean isObjective) {
+    return change(
+        all -> {
+          if (!all.removeIf(one -> one.hasName(name, isObjective))) {
+            String kind = isObjective ? "objective" : "view";
+            throw new Refusal(Refusal.NOT_FOUND, null, "no " + kind + " has that name");
+          }
+        });
+  }
+
+  private CompletableFuture<List<Defined>> change(Consumer<List<ViewDefinition>> how) {
+    return Retry.refusing(
+        documents
+            .readLatest(NAME)
+            .thenComposeAsync(
+                stored ->
+                    documents
+                        .write(NAME, changed(stored, how), stored.version())
+                        .thenCompose(written -> written ? latest.ask() : change(how)),
+                loop));
+  }
+
+  private static byte[] changed(Documents.Document stored, Consumer<List<ViewDefinition>> how) {
+    List<ViewDefinition> all = new ArrayList<>(definitionsIn(stored));
+    how.accept(all);
+    byte[] bytes = Json.toBytes(new ViewDefinition.All(all));
+    if (all.size() > ViewDefinition.MAX_COUNT || bytes.length > MAX_BYTES) {
+      throw Refusal.conflict(
+          "a cluster keeps at most %d views and objectives, of %d bytes together; remove one"
+              .formatted(ViewDefinition.MAX_COUNT, MAX_BYTES));
+    }
+    return bytes;
+  }
+}
