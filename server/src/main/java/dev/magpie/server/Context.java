@@ -57,6 +57,12 @@ public record Context(
   /** And this one, only if a backup was restored. */
   public static final String RESTORED_LOG = "restored";
 
+  /** And these for the views of windows, blocks and periods, once there are labels or views. */
+  public static final String VIEWS_LOG = "views";
+
+  public static final String VIEW_BLOCKS_LOG = "view-blocks";
+  public static final String VIEW_HISTORY_LOG = "view-history";
+
   /** And this one for each log of summaries, only if one was too large for an entry. */
   public static String chunksLogOf(String log) {
     return log + "-chunks";
@@ -72,7 +78,13 @@ public record Context(
           RESTORED_LOG,
           chunksLogOf(SUMMARIES_LOG),
           chunksLogOf(BLOCKS_LOG),
-          chunksLogOf(HISTORY_LOG));
+          chunksLogOf(HISTORY_LOG),
+          VIEWS_LOG,
+          VIEW_BLOCKS_LOG,
+          VIEW_HISTORY_LOG,
+          chunksLogOf(VIEWS_LOG),
+          chunksLogOf(VIEW_BLOCKS_LOG),
+          chunksLogOf(VIEW_HISTORY_LOG));
 
   public static String groupLog(int group) {
     return "group-" + group;

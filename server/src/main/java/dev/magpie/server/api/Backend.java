@@ -19,6 +19,7 @@ import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.views.Views;
 import dev.magpie.server.ingest.Feeds;
 import dev.magpie.server.ingest.credit.Credits;
 import java.util.List;
@@ -153,6 +154,8 @@ public interface Backend {
 
   /** The answers for ranges of windows. */
   Rollups rollups();
+
+  Views views();
 
   /** The answer for the saved events that pass a filter. Fail the future to stop the work. */
   CompletableFuture<QueryAnswer> query(

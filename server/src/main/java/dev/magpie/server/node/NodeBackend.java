@@ -33,6 +33,7 @@ import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.views.Views;
 import dev.magpie.server.ingest.Feeds;
 import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.result.publish.ResultFeed;
@@ -264,6 +265,11 @@ final class NodeBackend implements Backend {
   public CompletableFuture<QueryAnswer> query(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
     return coreAs(Role.API).queries().ask(from, to, filter, latencies);
+  }
+
+  @Override
+  public Views views() {
+    return coreAs(Role.API).views();
   }
 
   @Override

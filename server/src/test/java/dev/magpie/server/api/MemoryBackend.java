@@ -22,6 +22,7 @@ import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.views.Views;
 import dev.magpie.server.ingest.Feeds;
 import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.ingest.credit.TestCredits;
@@ -131,6 +132,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public Feeds feeds() {
     throw Refusal.unavailable("this backend notes no feeds");
+  }
+
+  @Override
+  public Views views() {
+    throw Refusal.unavailable("this backend has no views");
   }
 
   @Override

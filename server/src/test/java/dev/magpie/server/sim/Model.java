@@ -322,6 +322,9 @@ final class Model {
     long version = in.unsigned();
     if (log.equals(Context.RESULTS_LOG)) {
       in.signed(); // The window, which the result names too.
+      if (version == 3) {
+        in.signed(); // The first window with views, which their readers see.
+      }
       skipStamp(in);
       in.signed(); // What has expired, which the readers see.
       in.signed();

@@ -11,10 +11,12 @@ import java.util.List;
  */
 public final class ViewRecorder {
   private final List<OneView> views;
+  private final boolean needsLabels;
 
   /** A view that comes twice is recorded once. */
   public ViewRecorder(Collection<View> views) {
     this.views = views.stream().distinct().map(OneView::new).toList();
+    this.needsLabels = views.stream().allMatch(View::hasEachLabel);
   }
 
   public void add(EventColumns batch) {
@@ -23,6 +25,25 @@ public final class ViewRecorder {
         one.add(batch);
       }
     }
+  }
+
+  /** False if a batch with or without labels would change nothing, and need not be decoded. */
+  public boolean takes(boolean hasLabels) {
+    return hasLabels || !needsLabels;
+  }
+
+  public boolean hasAll(Collection<View> wanted) {
+    return views.stream().map(one -> one.view).toList().containsAll(wanted);
+  }
+
+  /** Whether a view has had more combinations than it counts quickly, as with a request id. */
+  public boolean isFlooded() {
+    for (OneView one : views) {
+      if (one.earlierBytes > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** About what it holds on the heap. It is quick enough to ask after each batch. */

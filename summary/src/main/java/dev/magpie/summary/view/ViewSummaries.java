@@ -34,7 +34,10 @@ public final class ViewSummaries {
       List<View> views, long from, long to, ShardSet shards, int allShards) {
     Coverage coverage = new Coverage(List.of(new Coverage.Run(from, to, shards, allShards)));
     return new ViewSummaries(
-        views.stream().distinct().map(view -> ViewSummary.of(view, coverage, new Tally())).toList());
+        views.stream()
+            .distinct()
+            .map(view -> ViewSummary.of(view, coverage, new Tally()))
+            .toList());
   }
 
   /**
@@ -57,6 +60,16 @@ public final class ViewSummaries {
   public ViewSummaries only(Collection<View> wanted) {
     return new ViewSummaries(
         wanted.stream().distinct().flatMap(view -> find(view).stream()).toList());
+  }
+
+  /** Without its largest views, as far as that is needed to stay within so many bytes. */
+  public ViewSummaries within(long maxBytes) {
+    List<ViewSummary> kept = new ArrayList<>(views);
+    kept.sort(Comparator.comparingLong(ViewSummary::heapBytes));
+    while (!kept.isEmpty() && new ViewSummaries(kept).heapBytes() > maxBytes) {
+      kept.remove(kept.size() - 1);
+    }
+    return new ViewSummaries(kept);
   }
 
   /**

@@ -31,10 +31,12 @@ import dev.magpie.server.group.state.GroupMemory;
 import dev.magpie.server.group.state.GroupState;
 import dev.magpie.server.group.state.SealedParts;
 import dev.magpie.server.group.state.SessionUsage;
+import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
 import dev.magpie.server.legacy.Arbitrate;
 import dev.magpie.summary.ShardTable;
+import dev.magpie.summary.view.View;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -71,6 +73,7 @@ final class GroupOwner {
   private final LongSupplier published;
   private final BooleanSupplier marksAreUsed;
   private final Supplier<SlowLimits> slowLimits;
+  private final Supplier<List<View>> views;
   private final Follower follower;
   private final RollCall rollCall;
   private final RegionRegistry regions;
@@ -90,7 +93,7 @@ final class GroupOwner {
   // When it last read an entry in order to make a part again.
   private volatile long rebuiltMs = Long.MIN_VALUE;
 
-  /** See {@link Groups} for the last three. */
+  /** See {@link Groups} for the last four. */
   GroupOwner(
       Context context,
       int group,
@@ -102,7 +105,9 @@ final class GroupOwner {
       long nodeStartedMs,
       LongSupplier published,
       BooleanSupplier marksAreUsed,
-      Supplier<SlowLimits> slowLimits) {
+      Supplier<SlowLimits> slowLimits,
+      Supplier<List<View>> views) {
+    this.views = views;
     this.marksAreUsed = marksAreUsed;
     this.follower = follower;
     this.memory = memory;
@@ -208,6 +213,16 @@ final class GroupOwner {
 
   CompletableFuture<List<ShardTable>> tablesOf(long window) {
     return whenServing(group -> group.parts.tablesOf(window));
+  }
+
+  CompletableFuture<GroupViews.Released> viewsOf(long window, List<View> wanted) {
+    return whenServing(
+        group ->
+            window < group.parts.sealedBelow()
+                ? CompletableFuture.completedFuture(
+                    new GroupViews.Released(
+                        group.state.views().release(window, wanted), group.parts.sealEnd()))
+                : CompletableFuture.failedFuture(Refusal.unavailable("the seal is under way")));
   }
 
   CompletableFuture<GroupRequests.Sealed> sealed() {
@@ -368,6 +383,7 @@ final class GroupOwner {
 
     Serving(GroupState state) {
       this.state = state;
+      state.recordViews(views);
       this.parts =
           new SealedParts(context, term, log, state, memory, () -> rebuiltMs = loop.nowMs());
       this.lookups = new SpanLookups(term, log, state.saved(), memory::allowance);
@@ -426,6 +442,8 @@ final class GroupOwner {
     private void tick() {
       sealer.stamp();
       parts.dropThrough(published.getAsLong());
+      // Views are fetched right after their result, unless the publisher has fallen behind.
+      state.views().forgetThrough(published.getAsLong() - 2);
       lookups.trimCache();
       admission.settle();
       long waitMs = sealer.look(refusedSample);

@@ -28,10 +28,12 @@ import dev.magpie.server.group.state.Follower;
 import dev.magpie.server.group.state.GroupMemory;
 import dev.magpie.server.group.state.SealedParts;
 import dev.magpie.server.group.state.SessionUsage;
+import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
 import dev.magpie.server.legacy.Arbitrate;
 import dev.magpie.summary.ShardTable;
+import dev.magpie.summary.view.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -80,6 +82,7 @@ public final class Groups {
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
+  private volatile Supplier<List<View>> views = List::of;
   private volatile Consumer<Loop> hungThreadAction = hung -> {};
   private volatile BiConsumer<Integer, Long> partAction = (group, window) -> {};
 
@@ -235,7 +238,8 @@ public final class Groups {
             startedMs,
             published,
             marksAreUsed,
-            slowLimits);
+            slowLimits,
+            views);
     owners.set(group, owner);
     term.loop().execute(() -> term.atEnd(() -> owners.compareAndSet(group, owner, null)));
     term.ifAbandoned(() -> loop.execute(() -> leaveToNewOwner(group, owner, term)));
@@ -252,6 +256,16 @@ public final class Groups {
    */
   public void onPart(BiConsumer<Integer, Long> action) {
     partAction = action;
+  }
+
+  /** Names the views that owners record as they go. Call it before the first one starts. */
+  public void recordViews(Supplier<List<View>> wanted) {
+    views = wanted;
+  }
+
+  /** Fails unless the window's seal is durable. */
+  public CompletableFuture<GroupViews.Released> viewsOf(int group, long window, List<View> wanted) {
+    return ask(group, owner -> owner.viewsOf(window, wanted));
   }
 
   /** Lends what the groups leave unused. Call it before the first one starts. */

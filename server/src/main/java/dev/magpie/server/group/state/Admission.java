@@ -56,6 +56,7 @@ public final class Admission {
     if (tryCharge(batch, claims)) {
       return;
     }
+    state.views().makeRoom();
     if (hasRoom(batch, (long) LatencyRecorder.MAX_BYTES_PER_VALUE * batch.size(), heldBytes())) {
       claims = claims(recorders, recorder -> recorder.growthOf(batch, open));
       if (tryCharge(batch, claims)) {

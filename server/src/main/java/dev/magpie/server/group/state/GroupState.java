@@ -24,6 +24,7 @@ import dev.magpie.server.group.retry.Sessions;
 import dev.magpie.server.group.senders.Senders;
 import dev.magpie.server.group.spans.SpanJudge;
 import dev.magpie.server.group.window.BatchSize;
+import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.LoggedLimits;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowRecorder;
@@ -31,6 +32,7 @@ import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.suspect.SuspectSummary;
+import dev.magpie.summary.view.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +47,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
@@ -72,6 +75,7 @@ public final class GroupState {
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
+  private final GroupViews views;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
   private LiveLists lists = LiveLists.NONE;
@@ -107,6 +111,7 @@ public final class GroupState {
     this.context = context;
     this.foldSettings = context.foldSettings();
     this.group = group;
+    this.views = new GroupViews(context.layout());
 
     this.saved = nothingSaved();
     this.oldestOpen = context.firstWindow();
@@ -282,6 +287,15 @@ public final class GroupState {
     return lastSeal;
   }
 
+  /** For an owner, from its first entry on. */
+  public void recordViews(Supplier<List<View>> wanted) {
+    views.begin(reached + 1, wanted);
+  }
+
+  public GroupViews views() {
+    return views;
+  }
+
   public SavedBatches saved() {
     return saved;
   }
@@ -417,6 +431,7 @@ public final class GroupState {
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
     long recorded = summarise(entry, coded ? logged : new EntryReader().read(entry));
+    views.add(entry, logged);
     // An open window that is published or lost has no recorder.
     checkState(
         recorded == events || (recorded < events && recordedFrom > open.oldest()),
@@ -648,6 +663,7 @@ public final class GroupState {
   long heapBytes() {
     long bytes =
         saved.heapBytes() + senders().roster().heapBytes() + lists.heapBytes() + readerBytes;
+    bytes += views.heapBytes();
     for (WindowRecorder recorder : recorders.values()) {
       bytes += recorder.heapBytes();
     }

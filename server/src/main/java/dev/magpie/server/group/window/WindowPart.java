@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
  * What some shards add to a window: their summaries, and some exact counts.
  *
  * @param late the redated events, from format 11 on
+ * @param labelled whether any event may have a label
  * @param sentBytes the size of the parts that this node was sent for it
  */
 public record WindowPart(
@@ -25,12 +26,15 @@ public record WindowPart(
     WindowCounts counts,
     SuspectSummary suspects,
     LateEvents late,
+    boolean labelled,
     long sentBytes) {
   /** Precedes the late events. The summaries begin with another letter. */
   private static final byte LATE = 'L';
 
+  private static final byte LABELLED = 'l';
+
   public WindowPart(Contribution summaries, WindowCounts counts, SuspectSummary suspects) {
-    this(summaries, counts, suspects, LateEvents.NONE, 0);
+    this(summaries, counts, suspects, LateEvents.NONE, false, 0);
   }
 
   /** Refuses parts that share a shard. */
@@ -58,6 +62,7 @@ public record WindowPart(
         WindowCounts.sum(parts.stream().map(WindowPart::counts).toList()),
         foldSuspects(parts, folded.settings()),
         LateEvents.sum(parts.stream().map(WindowPart::late).toList()),
+        parts.stream().anyMatch(WindowPart::labelled),
         parts.stream().mapToLong(WindowPart::sentBytes).sum());
   }
 
@@ -73,7 +78,7 @@ public record WindowPart(
 
   /** See {@link Contribution#shrunkTo}. */
   public WindowPart shrunkTo(long bytes) {
-    return new WindowPart(summaries.shrunkTo(bytes), counts, suspects, late, sentBytes);
+    return new WindowPart(summaries.shrunkTo(bytes), counts, suspects, late, labelled, sentBytes);
   }
 
   public long heapBytes() {
@@ -90,6 +95,9 @@ public record WindowPart(
       late.writeTo(recorded);
       head.unsigned(LATE).sized(recorded.toByteArray());
     }
+    if (labelled) {
+      head.unsigned(LABELLED);
+    }
     byte[] body = summaries.toBytes();
     byte[] bytes = Arrays.copyOf(head.toBytes(), head.size() + body.length);
     System.arraycopy(body, 0, bytes, head.size(), body.length);
@@ -105,7 +113,9 @@ public record WindowPart(
       in.skip(1);
       late = LateEvents.readFrom(new WireReader(in.sized()));
     }
-    byte[] body = Arrays.copyOfRange(bytes, in.skip(0), bytes.length);
-    return new WindowPart(Contribution.fromBytes(body), counts, suspects, late, bytes.length);
+    boolean labelled = bytes[in.skip(0)] == LABELLED;
+    byte[] body = Arrays.copyOfRange(bytes, in.skip(0) + (labelled ? 1 : 0), bytes.length);
+    return new WindowPart(
+        Contribution.fromBytes(body), counts, suspects, late, labelled, bytes.length);
   }
 }

@@ -57,6 +57,7 @@ public final class WindowRecorder {
   private boolean measured = true;
   private boolean shortOfRoom;
   private boolean sealed;
+  private boolean labelled;
   private long recorded;
   private long redated;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
@@ -181,6 +182,7 @@ public final class WindowRecorder {
         sources.add(source);
       }
       recorded += batch.counted();
+      labelled |= batch.events.coded().hasLabels();
     }
     if (coming >= head.size()) {
       coming -= head.size();
@@ -270,6 +272,10 @@ public final class WindowRecorder {
 
   /** False only if none of the batch's events counts in this window. */
   public boolean mayCount(BatchHead head, OpenWindows open) {
+    return mayCount(head, open, layout, window);
+  }
+
+  static boolean mayCount(BatchHead head, OpenWindows open, Layout layout, long window) {
     return head.size() > 0
         && open.contains(window)
         && ((head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
@@ -289,6 +295,7 @@ public final class WindowRecorder {
     out.writeVarint(recorded);
     out.writeVarint(redated);
     out.writeVarint(listBytes);
+    out.writeVarint(labelled ? 1 : 0);
     charge.writeTo(out);
     sources.writeTo(out);
     late.summarize().writeTo(out);
@@ -307,6 +314,7 @@ public final class WindowRecorder {
     recorded = in.readVarint();
     redated = in.readVarint();
     listBytes = in.readVarint();
+    labelled = in.readVarint() != 0;
     charge.load(in);
     sources.load(in);
     late.load(LateEvents.readFrom(in));
@@ -347,6 +355,7 @@ public final class WindowRecorder {
         sources.counts(redated, regions.sampled(), failures, doubts.summarize()),
         suspects.summarize(),
         late.summarize(),
+        labelled,
         0);
   }
 }

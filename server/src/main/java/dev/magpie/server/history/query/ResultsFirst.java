@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  *
  * @param latest the latest window that is published
  */
-record ResultsFirst(
+public record ResultsFirst(
     Executor threads, Loop loop, Layout layout, TimeOfDay clock, LongSupplier latest)
     implements Executor {
   /** For the steps and reads that are under way to end, and for the senders' last batches. */

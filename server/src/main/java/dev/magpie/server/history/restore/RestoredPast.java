@@ -188,6 +188,11 @@ public final class RestoredPast {
     return Retry.within(PATIENCE_MS, loop, () -> readSummary(place.get(), end));
   }
 
+  /** The bytes of the views of one such part, or none. */
+  public CompletableFuture<byte[]> viewsOf(long from, long end) {
+    return completedFuture(new byte[0]);
+  }
+
   private Optional<Place> placeOf(long from, long windows) {
     return restored
         .orElseThrow()

@@ -48,10 +48,13 @@ record Block(long start, int level) implements LoggedRange {
     return new Block(end - lengthAt(level), level);
   }
 
-  /** Its entry in the blocks log, which is in the order in which blocks can be made. */
+  /**
+   * Its entry in the blocks log, which is in the order in which blocks can be made. A window has
+   * its own number.
+   */
   @Override
   public long index() {
-    return countWithin(end() - 1) + level - 1;
+    return level == 0 ? start : countWithin(end() - 1) + level - 1;
   }
 
   @Override

@@ -98,6 +98,7 @@ public final class Rollups {
   private final Archive archive;
   private final PeriodSummaries periods;
   private final LargerNodes larger;
+  private final ViewArchive views;
 
   // These belong to the loop.
   private final Cache<Question, Known> answers;
@@ -120,6 +121,11 @@ public final class Rollups {
     this.archive = new Archive(context, documents, loop, feed, past, loans);
     this.periods = new PeriodSummaries(context, archive, loop);
     this.larger = new LargerNodes(context, archive, this::askHere);
+    this.views = new ViewArchive(context, feed, archive, past, this::spanOf);
+  }
+
+  public ViewArchive views() {
+    return views;
   }
 
   /** Stores blocks and trims for as long as this node is the publisher. */

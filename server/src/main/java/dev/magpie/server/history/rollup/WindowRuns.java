@@ -122,7 +122,14 @@ public record WindowRuns(
     return parts;
   }
 
-  private WindowRuns keeping(long start, long below) {
+  /** The windows that are kept, as one run or as the two around the hole. */
+  List<WindowRuns> keptRuns() {
+    return hole == null
+        ? List.of(this)
+        : List.of(keeping(keptFrom, hole.from()), keeping(hole.to() + 1, keptEnd));
+  }
+
+  WindowRuns keeping(long start, long below) {
     return new WindowRuns(from, expiredFrom, start, below, publishedEnd, end, needsHistory, null);
   }
 

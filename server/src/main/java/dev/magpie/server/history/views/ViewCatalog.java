@@ -1,5 +1,8 @@
 package dev.magpie.server.history.views;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
@@ -43,6 +46,8 @@ public final class ViewCatalog {
   private final Loop loop;
   private final SharedQuestion<List<Defined>> latest;
   private volatile List<Defined> known = List.of();
+  private volatile List<View> knownViews = viewsOf(List.of());
+  private volatile boolean hasRead;
   private int knownVersion = Documents.ABSENT;
 
   ViewCatalog(Context context, Documents documents, Loop loop) {
@@ -51,7 +56,9 @@ public final class ViewCatalog {
     this.loop = loop;
     this.latest =
         new SharedQuestion<>(
-            loop, READ_PAUSE_MS, () -> documents.readLatest(NAME).thenApplyAsync(this::learn, loop));
+            loop,
+            READ_PAUSE_MS,
+            () -> documents.readLatest(NAME).thenApplyAsync(this::learn, loop));
   }
 
   /** The built-in view, and then those of these definitions. */
@@ -72,7 +79,7 @@ public final class ViewCatalog {
   }
 
   private CompletableFuture<List<Defined>> orKnown(CompletableFuture<List<Defined>> read) {
-    if (known.isEmpty()) {
+    if (!hasRead) {
       return Retry.refusing(read);
     }
     CompletableFuture<List<Defined>> answer = read.exceptionally(failure -> known);
@@ -80,15 +87,28 @@ public final class ViewCatalog {
     return answer;
   }
 
-  List<Defined> known() {
+  /** From memory. The publisher and the owners of groups keep up once views have begun. */
+  public List<Defined> known() {
     return known;
+  }
+
+  List<View> knownViews() {
+    return knownViews;
+  }
+
+  /** Those of the views with these ids that are still defined. */
+  CompletableFuture<List<View>> find(List<Long> ids) {
+    return (Lists.transform(knownViews, View::id).equals(ids) ? completedFuture(known) : list())
+        .thenApply(all -> viewsOf(all).stream().filter(view -> ids.contains(view.id())).toList());
   }
 
   private List<Defined> learn(Documents.Document stored) {
     if (stored.version() > knownVersion) {
       known = definitionsIn(stored).stream().map(Defined::of).toList();
+      knownViews = viewsOf(known);
       knownVersion = stored.version();
     }
+    hasRead = true;
     return known;
   }
 

@@ -109,7 +109,7 @@ public final class NodeFold {
   }
 
   /** Some groups, and the node to ask for them. */
-  record Errand(Member node, List<Integer> groups) {}
+  public record Errand(Member node, List<Integer> groups) {}
 
   private final Context context;
   private final Loop loop;
@@ -153,7 +153,7 @@ public final class NodeFold {
    * One errand for each owner. If they are too many, some owners also fetch from the others. The
    * last to be such relays are nodes without a session, the root, and nodes that take fewer logs.
    */
-  static List<Errand> errandsFor(Collection<Integer> groups, ClusterView view) {
+  public static List<Errand> errandsFor(Collection<Integer> groups, ClusterView view) {
     List<Errand> errands = directErrands(groups, view);
     if (errands.size() <= FAN_IN) {
       return errands;

@@ -98,6 +98,7 @@ public final class Publisher {
   // The last result whose wait has met an outage of the log.
   private long outageIndex = -1;
   private boolean folding;
+  private long viewsFrom;
 
   private Publisher(
       Context context,
@@ -107,6 +108,7 @@ public final class Publisher {
       ResultEntry.Head last,
       LoggedBaseline usual) {
     this.usual = usual;
+    this.viewsFrom = last.viewsFrom();
     this.reservation = reservation;
     this.context = context;
     this.layout = context.layout();
@@ -173,6 +175,7 @@ public final class Publisher {
   private void begin(Expired expired) {
     nextToGather = context.firstWindow() + term.nextIndex();
     feed.learnLimits(nextToGather - 1, usual.baseline().limits());
+    feed.learnViewsFrom(viewsFrom);
     feed.publishFrom(term, overflow, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
     boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
@@ -379,6 +382,10 @@ public final class Publisher {
     collector.missingGroups().stream()
         .filter(collector::hasLost)
         .forEach(group -> lossPassedMs[group] = loop.nowMs());
+    if (feed.viewsWanted() || parts.stream().anyMatch(WindowPart::labelled)) {
+      // A window early, since a view may have been defined just before that one's result.
+      viewsFrom = Math.min(viewsFrom, Math.max(context.firstWindow(), window - 1));
+    }
     folding = true;
     Steps.note(context, window, "gathered", term.log());
     term.after(
@@ -405,9 +412,13 @@ public final class Publisher {
     ResultEntry.Head head = expiry.head(ration.spell());
     LoggedBaseline.Ref baseline = usual.refFor(window, prepared.baseline(), head.expired());
     feed.learnLimits(window, usual.baseline().limits());
+    ResultEntry.Head whole = new ResultEntry.Head(head.stamp(), head.expired(), viewsFrom);
     term.append(
-        ResultEntry.of(window, head, json, prepared.summary(), chunks, baseline),
-        () -> feed.learnFromLog(window, json, head.expired()));
+        ResultEntry.of(window, whole, json, prepared.summary(), chunks, baseline),
+        () -> {
+          feed.learnViewsFrom(whole.viewsFrom());
+          feed.learnFromLog(window, json, head.expired());
+        });
     term.afterAppends(() -> expiry.published(window, prepared.events(), head.stamp()));
     if (prepared.events() > 0) {
       ration.noteLargeEntry();

@@ -10,10 +10,17 @@ import dev.magpie.server.retention.Stamp;
  * baseline, which the entries of 0.3 lack.
  */
 final class ResultEntry {
-  /** What decides when earlier windows expire. */
-  record Head(Stamp stamp, Expired expired) {}
+  /** What decides when earlier windows expire, and {@link ResultFeed#viewsFrom}. */
+  record Head(Stamp stamp, Expired expired, long viewsFrom) {
+    Head(Stamp stamp, Expired expired) {
+      this(stamp, expired, ResultFeed.NO_VIEWS);
+    }
+  }
 
   private static final int VERSION = 2;
+
+  /** Only format 11 has it. */
+  private static final int VERSION_WITH_VIEWS = 3;
 
   private ResultEntry() {}
 
@@ -26,7 +33,12 @@ final class ResultEntry {
       LoggedBaseline.Ref baseline) {
     byte[] json = overflow.bytes() == 0 ? result : new byte[0];
     int size = json.length + summary.inline().length + baseline.bytes().length + 180;
-    ByteSink entry = new ByteSink(size).unsigned(VERSION).signed(window);
+    boolean hasViews = head.viewsFrom() != ResultFeed.NO_VIEWS;
+    ByteSink entry = new ByteSink(size).unsigned(hasViews ? VERSION_WITH_VIEWS : VERSION);
+    entry.signed(window);
+    if (hasViews) {
+      entry.signed(head.viewsFrom());
+    }
     head.stamp().writeTo(entry);
     entry.signed(head.expired().resultsBelow()).signed(head.expired().summariesBelow()).sized(json);
     summary.writeTo(entry);
@@ -71,10 +83,12 @@ final class ResultEntry {
   }
 
   private static Head readHead(ByteSource entry, long window) {
-    if (entry.unsigned() != VERSION || entry.signed() != window) {
+    long version = entry.unsigned();
+    if ((version != VERSION && version != VERSION_WITH_VIEWS) || entry.signed() != window) {
       throw new IllegalStateException(
           "the results log does not hold window " + window + " in its place");
     }
-    return new Head(Stamp.readFrom(entry), new Expired(entry.signed(), entry.signed()));
+    long viewsFrom = version == VERSION ? ResultFeed.NO_VIEWS : entry.signed();
+    return new Head(Stamp.readFrom(entry), new Expired(entry.signed(), entry.signed()), viewsFrom);
   }
 }

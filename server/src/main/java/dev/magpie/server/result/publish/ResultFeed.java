@@ -78,6 +78,8 @@ public final class ResultFeed {
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
+  public static final long NO_VIEWS = Long.MAX_VALUE;
+
   private static final int ARRIVALS_KEPT = 256;
 
   /** A larger result would delay the news of it. Those who want it read it from the log. */
@@ -112,6 +114,8 @@ public final class ResultFeed {
   private volatile @Nullable OwnerTerm publisher;
   private volatile @Nullable Overflow overflow;
   private volatile List<String> waitingFor = List.of();
+  private volatile long viewsFrom = NO_VIEWS;
+  private volatile boolean viewsWanted;
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
@@ -158,6 +162,27 @@ public final class ResultFeed {
   /** The same for summaries. */
   public long summariesTrimmableBelow() {
     return Objects.requireNonNull(logged.get()).summariesBelow();
+  }
+
+  /**
+   * As the publisher: the first window whose views are folded, or {@link #NO_VIEWS}. No earlier
+   * result counts a labelled event. The results' entries carry it from one term to the next.
+   */
+  public long viewsFrom() {
+    return viewsFrom;
+  }
+
+  void learnViewsFrom(long window) {
+    viewsFrom = window;
+  }
+
+  /** If so, views begin with the next result, even without labels. */
+  public void setViewsWanted(boolean wanted) {
+    viewsWanted = wanted;
+  }
+
+  boolean viewsWanted() {
+    return viewsWanted;
   }
 
   public SummaryHold summaryHold() {

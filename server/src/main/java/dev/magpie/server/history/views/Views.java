@@ -1,0 +1,89 @@
+package dev.magpie.server.history.views;
+
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.runtime.Loans;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.group.owner.Groups;
+import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.rollup.ViewArchive;
+import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.result.publish.ResultFeed;
+import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+
+/**
+ * A node's part in the views. Nothing is folded or stored until a result has had a labelled event,
+ * or a view is defined. From then on the publisher folds each window after its result. Thread-safe.
+ */
+public final class Views {
+  private static final long WATCH_PAUSE_MS = 1000;
+
+  private final Context context;
+  private final ResultFeed feed;
+  private final ViewCatalog catalog;
+  private final ViewFold fold;
+  private final ViewArchive archive;
+  private final List<BiConsumer<Long, ViewSummaries>> listeners = new CopyOnWriteArrayList<>();
+
+  /** The context's executor has so many threads, and gives way to results. */
+  public Views(
+      Context context,
+      int threads,
+      Documents documents,
+      Loop loop,
+      ResultFeed feed,
+      Groups groups,
+      Rollups rollups,
+      Loans loans) {
+    this.context = context;
+    this.feed = feed;
+    this.catalog = new ViewCatalog(context, documents, loop);
+    ViewParts parts = new ViewParts(context, groups, threads, loans);
+    this.fold = new ViewFold(context, loop, feed, groups, catalog, parts);
+    this.archive = rollups.views();
+    groups.recordViews(catalog::knownViews);
+  }
+
+  public ViewCatalog catalog() {
+    return catalog;
+  }
+
+  /** See {@link ViewArchive#summaryOf}. */
+  public CompletableFuture<ViewSummaries> summaryOf(long from, long to, List<View> views) {
+    return archive.summaryOf(from, to, all -> all.only(views));
+  }
+
+  /**
+   * While this node is the publisher, the listener gets each window's views once they are durable,
+   * in order. It runs on the publisher's loop, so it must be quick. A window that is stored just as
+   * a term ends may reach no listener.
+   */
+  public void onWindow(BiConsumer<Long, ViewSummaries> listener) {
+    listeners.add(listener);
+  }
+
+  /** Folds and stores views for as long as this node is the publisher. */
+  public void accompany(OwnerTerm term) {
+    fold.reset();
+    term.schedule(WATCH_PAUSE_MS, () -> term.repeat(WATCH_PAUSE_MS, this::watchForDefinitions));
+    new ViewArchivist(
+            archive,
+            term,
+            window -> fold.fold(window, term),
+            (window, views) -> listeners.forEach(listener -> listener.accept(window, views)))
+        .start();
+  }
+
+  private void watchForDefinitions() {
+    if (feed.viewsFrom() == ResultFeed.NO_VIEWS && context.format() >= Version.FORMAT) {
+      catalog.listCached().thenAccept(all -> feed.setViewsWanted(!all.isEmpty()));
+    }
+  }
+}
