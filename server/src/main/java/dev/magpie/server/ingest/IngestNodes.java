@@ -39,9 +39,9 @@ public record IngestNodes(ClusterView view, List<Member> nodes) {
   }
 
   /**
-   * By how much this node divides its credit for the group. If clients are led to the group's
-   * owner, all other nodes are only ways round it, and together get twice what it has. They need
-   * that much for the backlog of a takeover.
+   * By how much this node divides its first and its least credit for the group. If clients are led
+   * to the group's owner, all other nodes are only ways round it, and together begin with twice
+   * what it has. They need that much for the backlog of a takeover.
    */
   public int sharesOf(int group, Layout layout, String self) {
     Member owner = view.ownerOf(Context.groupLog(group));

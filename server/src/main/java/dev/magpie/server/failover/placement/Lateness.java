@@ -2,6 +2,7 @@ package dev.magpie.server.failover.placement;
 
 import com.google.common.primitives.Longs;
 import dev.magpie.server.Context;
+import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
@@ -332,6 +333,7 @@ public final class Lateness {
   boolean endTrial(double growth) {
     last = new Trial((long) sinceResult.getAverage(), Math.max(0, sinceResult.getMax()));
     sinceResult = new LongSummaryStatistics();
+    Steps.note(context, "probed", last);
     long alike =
         heard.values().stream()
             .filter(one -> last.isHardlyWorseThan(one.report.last, growth))

@@ -127,6 +127,7 @@ public final class Credits {
     long nowMs = loop.nowMs();
     Credit credit;
     synchronized (this) {
+      queue.restartIfIdle(nowMs);
       Credit earlier = queue.earlierTryOf(claim);
       if (earlier != null) {
         refuse(earlier, Refusal.unavailable("this batch has been sent again"));
@@ -193,7 +194,7 @@ public final class Credits {
     }
   }
 
-  /** Gives this node only a part of each group's credit, since other nodes give some out too. */
+  /** Has this node begin with a part of each group's credit, since others give some out too. */
   public void divide(IntUnaryOperator sharesOfGroup) {
     synchronized (this) {
       for (GroupQueue queue : queues) {

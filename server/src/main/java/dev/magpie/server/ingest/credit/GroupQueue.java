@@ -3,6 +3,7 @@ package dev.magpie.server.ingest.credit;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.magpie.protocol.BatchId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,8 +73,10 @@ final class GroupQueue implements GroupLoad {
   private long limitCutMs = Long.MIN_VALUE;
   private long heldBytes;
   private long countedBytes;
+  // The most of those since the queue was last idle.
+  private long peakBytes;
   private volatile long owedSinceMs = NOTHING_OWED;
-  private volatile long answeredMs;
+  private volatile long answeredMs = Long.MIN_VALUE / 2;
 
   GroupQueue(int group, long mostLimitBytes, LongSupplier clockMs) {
     this.clockMs = clockMs;
@@ -185,6 +188,7 @@ final class GroupQueue implements GroupLoad {
     // A request may be larger than the whole limit, and must still leave room for others.
     long counted = Math.min(bytes, limitBytes / 4);
     countedBytes += counted - credit.countedBytes;
+    peakBytes = Math.max(peakBytes, countedBytes);
     heldBytes += bytes - credit.bytes;
     if (credit.uncountedIndex < 0) {
       update(credit, false, bytes - credit.bytes);
@@ -246,7 +250,9 @@ final class GroupQueue implements GroupLoad {
    */
   void adjustLimit(Credit answered, boolean overloaded, long nowMs) {
     if (!overloaded && nowMs - answered.grantedMs <= SLOW_MS) {
-      limitBytes = Math.min(mostLimitBytes / shares, limitBytes + answered.countedBytes);
+      // Beyond this node's part, it grows only to twice what has been used.
+      long mostBytes = Math.max(Math.max(mostLimitBytes / shares, limitBytes), 2 * peakBytes);
+      limitBytes = Longs.min(mostLimitBytes, mostBytes, limitBytes + answered.countedBytes);
     } else if (answered.grantedMs > limitCutMs) {
       long usedBytes = Math.min(limitBytes, countedBytes);
       limitBytes = Math.max(Math.min(LEAST_LIMIT_BYTES, mostLimitBytes) / shares, usedBytes / 2);
@@ -254,10 +260,21 @@ final class GroupQueue implements GroupLoad {
     }
   }
 
-  /** From now on this node has only one in so many parts of the group's credit. */
+  /**
+   * From now on this node begins with one in so many parts of the group's credit. A former owner
+   * keeps what it has, since all the group's senders are still here.
+   */
   void divideBy(int newShares) {
-    limitBytes = Math.min(mostLimitBytes / newShares, limitBytes * shares / newShares);
+    limitBytes = Math.min(mostLimitBytes, Math.max(limitBytes, limitBytes * shares / newShares));
     shares = newShares;
+  }
+
+  /** To be called before each request. A limit that has not been used for a while says nothing. */
+  void restartIfIdle(long nowMs) {
+    if (heldBytes == 0 && answeredMs < nowMs - RETRY_GAP_MS) {
+      limitBytes = Math.min(limitBytes, mostLimitBytes / shares);
+      peakBytes = 0;
+    }
   }
 
   List<Credit> allWaiting() {

@@ -128,6 +128,36 @@ class CreditsTest {
   }
 
   @Test
+  void aFormerOwnerKeepsItsCreditUntilTheSendersHaveLeft() {
+    fill(0);
+    answerAllAfter(10);
+    credits.divide(group -> 16);
+    assertThat(fill(0)).isEqualTo(GROUP_BYTES);
+    answerAllAfter(10);
+    pass(4000);
+    assertThat(fill(0)).isEqualTo(GROUP_BYTES / 16);
+  }
+
+  @Test
+  void aNodeAtWhichAGroupsSendersGatherEarnsAllItsCreditByPromptAnswers() {
+    credits.divide(group -> 16);
+    for (int limitKb : List.of(256, 512, 1024, 2048, 4096, 4096)) {
+      assertThat(fill(0)).isEqualTo((long) limitKb * KB);
+      answerAllAfter(10);
+    }
+  }
+
+  @Test
+  void aTrickleThroughANodeEarnsItNoCredit() {
+    credits.divide(group -> 16);
+    for (int batch = 0; batch < 100; batch++) {
+      ask(newSource(0), BATCH);
+      answerAllAfter(10);
+    }
+    assertThat(fill(0)).isEqualTo(GROUP_BYTES / 16);
+  }
+
+  @Test
   void aGroupThatIsSlowWithLittleIsCutAtOnce() {
     ask(newSource(0), BATCH);
     answerAllAfter(800);
