@@ -13,6 +13,8 @@ package dev.magpie.client;
  * @param unknown sent, and saved once or not at all
  * @param retries how often a batch was sent again
  * @param moves how often the client changed its connection
+ * @param ignored labels and amounts without which their events were sent, because they broke the
+ *     rules or the cluster's upgrade is not finalized
  */
 public record ClientStats(
     long saved,
@@ -24,8 +26,35 @@ public record ClientStats(
     long unknown,
     long bufferedBytes,
     long retries,
-    long moves) {
+    long moves,
+    long ignored) {
   public static final ClientStats NONE = new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** With nothing ignored. */
+  public ClientStats(
+      long saved,
+      long redated,
+      long pending,
+      long dropped,
+      long invalid,
+      long refused,
+      long unknown,
+      long bufferedBytes,
+      long retries,
+      long moves) {
+    this(
+        saved,
+        redated,
+        pending,
+        dropped,
+        invalid,
+        refused,
+        unknown,
+        bufferedBytes,
+        retries,
+        moves,
+        0);
+  }
 
   /** The events that will never get a receipt. */
   public long lost() {
@@ -43,6 +72,7 @@ public record ClientStats(
         unknown + other.unknown,
         bufferedBytes + other.bufferedBytes,
         retries + other.retries,
-        moves + other.moves);
+        moves + other.moves,
+        ignored + other.ignored);
   }
 }

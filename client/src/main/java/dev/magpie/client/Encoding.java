@@ -74,6 +74,11 @@ final class Encoding {
     }
   }
 
+  /** Until its upgrade is finalized, a cluster takes no labels and no amounts. */
+  boolean takesLabels() {
+    return coded;
+  }
+
   /** A batch without events uses none, so that it cannot be refused for it. */
   NameList listFor(BatchBuilder events) {
     return coded && events.size() > 0 ? list : NameList.NONE;

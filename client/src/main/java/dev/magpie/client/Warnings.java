@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 final class Warnings {
   static final Warnings DROPPED = new Warnings();
   static final Warnings INVALID = new Warnings();
+  static final Warnings IGNORED = new Warnings();
   static final Warnings UNSAVED = new Warnings();
   static final Warnings DELAYED = new Warnings();
   static final Warnings OTHER_CLUSTER = new Warnings();

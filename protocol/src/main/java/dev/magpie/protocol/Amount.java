@@ -30,7 +30,8 @@ public record Amount(long value, String unit) {
     return Refusal.invalid("unit", "needs an amount");
   }
 
-  static void check(long value, String unit) {
+  /** Throws a {@link Refusal} that blames one of the two. */
+  public static void check(long value, String unit) {
     if (value < 0 || value >= LIMIT) {
       throw outOfRange();
     }

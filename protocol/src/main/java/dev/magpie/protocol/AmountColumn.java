@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Amount}s of a batch's events.
@@ -47,16 +46,22 @@ final class AmountColumn {
     }
   }
 
-  static void write(List<@Nullable Amount> amounts, int size, ByteSink out) {
+  static void write(EventExtras extras, int size, ByteSink out) {
     Map<String, Integer> units = new LinkedHashMap<>();
     long[] places = new long[size];
     long[] values = new long[size];
     int count = 0;
-    for (int i = 0; i < amounts.size(); i++) {
-      Amount amount = amounts.get(i);
-      if (amount != null) {
-        places[i] = units.computeIfAbsent(amount.unit(), unit -> units.size() + 1);
-        values[count++] = amount.value();
+    String lastUnit = null;
+    int lastPlace = 0;
+    for (int i = 0; i < size; i++) {
+      String unit = extras.unitOf(i);
+      if (unit != null) {
+        if (!unit.equals(lastUnit)) {
+          lastUnit = unit;
+          lastPlace = units.computeIfAbsent(unit, unknown -> units.size() + 1);
+        }
+        places[i] = lastPlace;
+        values[count++] = extras.amountOf(i);
       }
     }
     out.unsigned(units.size());

@@ -111,9 +111,22 @@ public final class BatchBuilder {
 
   /** The same for any event that has been added. */
   public void describe(int event, Labels labels, @Nullable Amount amount) {
-    if (!labels.isEmpty() || amount != null) {
-      extras = extras == null ? new EventExtras() : extras;
-      extras.set(event, labels, amount);
+    describe(
+        event, labels, amount == null ? 0 : amount.value(), amount == null ? null : amount.unit());
+  }
+
+  /**
+   * Likewise, with an amount that the caller has checked. The event may also be the next to be
+   * added, so that it is added with these or not at all.
+   *
+   * @param unit null if there is no amount
+   */
+  public void describe(int event, Labels labels, long amount, @Nullable String unit) {
+    if (extras == null && (!labels.isEmpty() || unit != null)) {
+      extras = new EventExtras();
+    }
+    if (extras != null) {
+      extras.set(event, labels, amount, unit);
     }
   }
 

@@ -80,7 +80,7 @@ public final class BatchSplitter {
   /** It lists only the regions that its events have. It is in rows, unless those cannot hold it. */
   public Batch piece(int piece) {
     Batch rows = rowsOf(piece);
-    if (extras.labels.isEmpty() && extras.amounts.isEmpty()) {
+    if (!batch.isDescribed()) {
       return rows;
     }
     BatchBuilder builder = new BatchBuilder(rows.bytes().length);
@@ -90,7 +90,8 @@ public final class BatchSplitter {
       builder.add(
           timesMs[i], texts[i], Slice.offset(name), Slice.length(name), region, latenciesUs[i]);
       builder.flagLast(flags[i]);
-      builder.describeLast(extras.labelsOf(i), extras.amountOf(i));
+      builder.describe(
+          builder.size() - 1, extras.labelsOf(i), extras.amountOf(i), extras.unitOf(i));
     }
     return rows.withEventsOf(builder.toBytes(batch.id(), batch.settledBelow()));
   }

@@ -55,8 +55,8 @@ final class EventEncoder {
     }
     out.unsigned(size);
     if (size > 0) {
-      boolean labelled = extras != null && !extras.labels.isEmpty();
-      boolean priced = extras != null && !extras.amounts.isEmpty();
+      boolean labelled = extras != null && extras.hasLabels();
+      boolean priced = extras != null && extras.hasAmounts();
       writeTimes((labelled ? CodedEvents.HAS_LABELS : 0) | (priced ? CodedEvents.HAS_AMOUNTS : 0));
       writeLatencies();
       writeRegions(regions.size());
@@ -66,7 +66,7 @@ final class EventEncoder {
         writeLabels(extras);
       }
       if (extras != null && priced) {
-        AmountColumn.write(extras.amounts, size, out);
+        AmountColumn.write(extras, size, out);
       }
     }
     out.word(list.id());

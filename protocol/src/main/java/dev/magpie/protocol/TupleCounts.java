@@ -13,6 +13,9 @@ import java.util.Map;
 public final class TupleCounts {
   private static final int ENTRY_BYTES = 72;
 
+  /** A rank takes a byte or two, and a replay spells its tuple out in each batch. */
+  private static final int MAX_TUPLE_BYTES = 512;
+
   private final Map<Labels, int[]> counts = new HashMap<>();
   private final long roomBytes;
   private long heapBytes;
@@ -25,7 +28,7 @@ public final class TupleCounts {
     int[] count = counts.get(tuple);
     if (count != null) {
       count[0]++;
-    } else if (heapBytes < roomBytes) {
+    } else if (heapBytes < roomBytes && tuple.encodedBytes() <= MAX_TUPLE_BYTES) {
       counts.put(tuple, new int[] {1});
       heapBytes += ENTRY_BYTES + tuple.heapBytes();
     }

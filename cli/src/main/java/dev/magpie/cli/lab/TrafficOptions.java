@@ -66,6 +66,18 @@ final class TrafficOptions {
   private Mix.Latency latency = Mix.Latency.REFERENCE;
 
   @Option(
+      names = "--labels",
+      paramLabel = "N",
+      description = "Gives events three labels, in so many combinations by Zipf's law (0: none).")
+  private int labels;
+
+  @Option(
+      names = "--amount-share",
+      paramLabel = "X",
+      description = "The share of events with an amount (0).")
+  private double amountShare;
+
+  @Option(
       names = "--surge-every",
       paramLabel = "D",
       description =
@@ -102,7 +114,9 @@ final class TrafficOptions {
 
   LoadPlan plan(Part part) {
     Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
-    Mix mix = new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency);
+    Mix mix =
+        new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency)
+            .withLabels(labels, amountShare);
     Duration interval =
         batchInterval == null
             ? MagpieClient.DEFAULT_BATCH_INTERVAL

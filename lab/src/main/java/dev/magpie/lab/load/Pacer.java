@@ -96,12 +96,26 @@ public final class Pacer implements AutoCloseable {
         long timeMs = startMs + clock.errorMs() + (2 * i + 1) * TICK_MS / (2L * count);
         String merchant =
             newcomer != null && Surges.isNewcomers(sent++) ? newcomer : events.merchant();
-        if (incidents.isEmpty()) {
-          client.record(timeMs, merchant, events.region(), events.latencyUs(), events.failed());
-        } else if (!recordStruck(
-            new Event(timeMs, merchant, events.region(), events.latencyUs(), events.failed()),
-            incidents)) {
-          recorded--;
+        if (!incidents.isEmpty()) {
+          recorded -= recordStruck(events.event(timeMs, merchant), incidents) ? 0 : 1;
+        } else if (events.amount() == Traffic.NO_AMOUNT) {
+          client.record(
+              timeMs,
+              merchant,
+              events.region(),
+              events.latencyUs(),
+              events.failed(),
+              events.labels());
+        } else {
+          client.record(
+              timeMs,
+              merchant,
+              events.region(),
+              events.latencyUs(),
+              events.failed(),
+              events.labels(),
+              events.amount(),
+              events.unit());
         }
       }
       return recorded;

@@ -135,6 +135,9 @@ public record Incident(Kind kind, String name, long afterMs, long lastsMs) {
         merchant,
         event.region(),
         Math.min(latencyUs, Event.LATENCY_LIMIT_US - 1),
-        failed);
+        failed,
+        event.labels(),
+        event.amount(),
+        event.unit());
   }
 }

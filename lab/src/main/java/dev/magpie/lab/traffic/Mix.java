@@ -7,6 +7,8 @@ package dev.magpie.lab.traffic;
  * @param exponent the law's exponent; at 0 all those merchants are equal
  * @param hotShare the share of all events that goes to one further merchant
  * @param newKeyShare the share of all events whose merchant is seen once and never again
+ * @param labels in how many {@link Combinations} three labels come, or 0 for no labels
+ * @param amountShare the share of all events that have an amount
  */
 public record Mix(
     int sources,
@@ -16,7 +18,9 @@ public record Mix(
     double hotShare,
     double newKeyShare,
     Latency latency,
-    Naming naming) {
+    Naming naming,
+    int labels,
+    double amountShare) {
   public static final Mix REFERENCE = new Mix(6000, 16, 1_000_000, 1.1, 0.2, 0, Latency.REFERENCE);
 
   /** How latencies are spread. */
@@ -44,7 +48,7 @@ public record Mix(
       double hotShare,
       double newKeyShare,
       Latency latency) {
-    this(sources, regions, merchants, exponent, hotShare, newKeyShare, latency, Naming.IDS);
+    this(sources, regions, merchants, exponent, hotShare, newKeyShare, latency, Naming.IDS, 0, 0);
   }
 
   public Mix {
@@ -57,21 +61,74 @@ public record Mix(
     if (!(hotShare >= 0 && newKeyShare >= 0 && hotShare + newKeyShare <= 1)) {
       throw new IllegalArgumentException("shares must not be negative, or add up to more than 1");
     }
+    if (labels < 0 || labels > Combinations.MAX_COUNT) {
+      throw new IllegalArgumentException(
+          "labels come in 0 to " + Combinations.MAX_COUNT + " combinations");
+    }
+    if (!(amountShare >= 0 && amountShare <= 1)) {
+      throw new IllegalArgumentException(
+          "the share of events with an amount must lie between 0 and 1");
+    }
   }
 
   public Mix withNaming(Naming names) {
-    return new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency, names);
+    return new Mix(
+        sources,
+        regions,
+        merchants,
+        exponent,
+        hotShare,
+        newKeyShare,
+        latency,
+        names,
+        labels,
+        amountShare);
+  }
+
+  public Mix withLabels(int combinations, double withAmount) {
+    return new Mix(
+        sources,
+        regions,
+        merchants,
+        exponent,
+        hotShare,
+        newKeyShare,
+        latency,
+        naming,
+        combinations,
+        withAmount);
   }
 
   public Mix withSources(int count) {
-    return new Mix(count, regions, merchants, exponent, hotShare, newKeyShare, latency, naming);
+    return new Mix(
+        count,
+        regions,
+        merchants,
+        exponent,
+        hotShare,
+        newKeyShare,
+        latency,
+        naming,
+        labels,
+        amountShare);
   }
 
   public Mix withMerchants(int count, double zipfExponent) {
-    return new Mix(sources, regions, count, zipfExponent, hotShare, newKeyShare, latency, naming);
+    return new Mix(
+        sources,
+        regions,
+        count,
+        zipfExponent,
+        hotShare,
+        newKeyShare,
+        latency,
+        naming,
+        labels,
+        amountShare);
   }
 
   public Mix withShares(double hot, double newKeys) {
-    return new Mix(sources, regions, merchants, exponent, hot, newKeys, latency, naming);
+    return new Mix(
+        sources, regions, merchants, exponent, hot, newKeys, latency, naming, labels, amountShare);
   }
 }

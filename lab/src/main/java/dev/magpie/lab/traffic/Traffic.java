@@ -1,10 +1,12 @@
 package dev.magpie.lab.traffic;
 
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A world of sources, regions and merchants, which a seed fixes. It is immutable; each thread draws
@@ -14,8 +16,13 @@ import java.util.stream.IntStream;
  * region drawn afresh. The n-th region's size is proportional to n^-0.8. Latency is log-normal
  * around a median of 8 to 40 ms that depends on the region, and its slowest 2% follow Pareto's law.
  * One request in 500 fails, whatever its source, merchant, region or latency.
+ *
+ * <p>Labels and amounts, if the mix has them, depend on nothing else, and leave the other fields as
+ * they would be without. An amount is log-normal around 4,000, in the unit of its region.
  */
 public final class Traffic {
+  public static final long NO_AMOUNT = -1;
+
   private static final List<String> AREAS =
       List.of(
           "us-east",
@@ -26,6 +33,10 @@ public final class Traffic {
           "ap-east",
           "sa-east",
           "af-south");
+  // By area.
+  private static final List<String> UNITS =
+      List.of("USD", "EUR", "USD", "INR", "EUR", "JPY", "BRL", "ZAR");
+  private static final double MEDIAN_AMOUNT = 4_000;
   private static final double SOURCE_SIGMA = 0.75;
   private static final double REGION_EXPONENT = 0.8;
   private static final double ROAMING_SHARE = 0.1;
@@ -45,6 +56,7 @@ public final class Traffic {
   private final String[] regionNames;
   private final double[] medianLatenciesUs;
   private final AliasTable regions;
+  private final @Nullable Combinations combinations;
 
   public Traffic(Mix mix, long seed) {
     this.mix = mix;
@@ -72,6 +84,7 @@ public final class Traffic {
     double total = Arrays.stream(sourceShares).sum();
     Arrays.setAll(sourceShares, i -> sourceShares[i] / total);
     sources = new AliasTable(sourceShares);
+    combinations = mix.labels() == 0 ? null : new Combinations(mix.labels());
   }
 
   public Mix mix() {
@@ -98,19 +111,24 @@ public final class Traffic {
 
   /** The same stream number gives the same events, and another gives independent ones. */
   public Generator generator(long stream) {
-    return new Generator(new SplittableRandom(generatorSeed + stream).split());
+    SplittableRandom parent = new SplittableRandom(generatorSeed + stream);
+    return new Generator(parent.split(), parent);
   }
 
   /** Draws one event at a time, and holds it until the next. Not thread-safe. */
   public final class Generator {
     private final SplittableRandom random;
+    private final SplittableRandom labelRandom;
     private int source;
     private int region;
     private String merchant = "";
     private long latencyUs;
     private boolean failed;
+    private Labels labels = Labels.NONE;
+    private long amount = NO_AMOUNT;
 
-    private Generator(SplittableRandom random) {
+    private Generator(SplittableRandom random, SplittableRandom labelRandom) {
+      this.labelRandom = labelRandom;
       this.random = random;
     }
 
@@ -144,6 +162,15 @@ public final class Traffic {
                     ? 10_000_000 + drawnUs % 1000
                     : Math.min(drawnUs, 10_000_000);
           };
+      if (combinations != null) {
+        labels = combinations.pick(labelRandom.nextLong());
+      }
+      if (mix.amountShare() > 0) {
+        amount =
+            labelRandom.nextDouble() < mix.amountShare()
+                ? (long) (MEDIAN_AMOUNT * Math.exp(labelRandom.nextGaussian()))
+                : NO_AMOUNT;
+      }
       return this;
     }
 
@@ -179,8 +206,35 @@ public final class Traffic {
       return failed;
     }
 
+    public Labels labels() {
+      return labels;
+    }
+
+    /** Or {@link #NO_AMOUNT}. */
+    public long amount() {
+      return amount;
+    }
+
+    /** Empty without an amount. */
+    public String unit() {
+      return amount == NO_AMOUNT ? "" : UNITS.get(region % UNITS.size());
+    }
+
     public Event event(long timeMs) {
-      return new Event(timeMs, merchant, region(), latencyUs, failed);
+      return event(timeMs, merchant);
+    }
+
+    /** The same, but of another merchant. */
+    public Event event(long timeMs, String of) {
+      return new Event(
+          timeMs,
+          of,
+          region(),
+          latencyUs,
+          failed,
+          labels,
+          amount == NO_AMOUNT ? null : amount,
+          unit());
     }
   }
 }

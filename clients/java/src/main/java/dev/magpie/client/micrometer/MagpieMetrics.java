@@ -41,6 +41,8 @@ public final class MagpieMetrics implements MeterBinder {
                 .register(registry));
     counter("redated", "Saved events that count in another window", ClientStats::redated)
         .register(registry);
+    counter("ignored", "Labels and amounts that were left out", ClientStats::ignored)
+        .register(registry);
     counter("retries", "Batches that were sent again", ClientStats::retries).register(registry);
     counter("moves", "Changes of the connection", ClientStats::moves).register(registry);
     gauge("pending", "Events that are buffered or await an answer", ClientStats::pending)

@@ -12,6 +12,9 @@ import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -23,10 +26,24 @@ import org.slf4j.LoggerFactory;
  * request has failed if it ends with an exception, or with a status of 500 or more. Put this filter
  * first, or it misses the requests that earlier filters turn away. Register it for the dispatcher
  * types {@code REQUEST} and {@code ASYNC}, since Jetty tells no listener of a stream that throws.
+ *
+ * <p>Each event has the labels {@code status} and {@code endpoint}. The endpoint is the route that
+ * Spring MVC has matched, or else the servlet's pattern, and never the path, which may hold ids.
  */
 public final class MagpieFilter extends HttpFilter {
   /** The merchant of a request that has none, or none with a valid name. */
   public static final String NO_MERCHANT = "(none)";
+
+  /** A handler may set this attribute to a map of further labels, which win over the filter's. */
+  public static final String LABELS = "magpie.labels";
+
+  /** A handler may set these attributes to a whole number, and to its unit. */
+  public static final String AMOUNT = "magpie.amount";
+
+  public static final String UNIT = "magpie.unit";
+
+  private static final String SPRING_ROUTE =
+      "org.springframework.web.servlet.HandlerMapping.bestMatchingPattern";
 
   private final MagpieClient client;
   private final String region;
@@ -85,6 +102,49 @@ public final class MagpieFilter extends HttpFilter {
     }
   }
 
+  private static Map<String, Object> labelsOf(HttpServletRequest request, int status) {
+    Map<String, Object> labels = new HashMap<>();
+    labels.put("status", status);
+    if (request.getAttribute(SPRING_ROUTE) instanceof String route) {
+      labels.put("endpoint", route.isEmpty() ? "/" : route);
+    } else if (request.getHttpServletMapping() != null) {
+      String pattern = request.getHttpServletMapping().getPattern();
+      labels.put("endpoint", pattern == null || pattern.isEmpty() ? "/" : pattern);
+    }
+    if (request.getAttribute(LABELS) instanceof Map<?, ?> more) {
+      more.forEach((key, value) -> labels.put(String.valueOf(key), value));
+    }
+    return labels;
+  }
+
+  private void record(HttpServletRequest request, long latencyUs, int status) {
+    Map<String, Object> labels = Map.of("status", status);
+    Object amount = null;
+    Object unit = null;
+    try {
+      labels = labelsOf(request, status);
+      amount = request.getAttribute(AMOUNT);
+      unit = request.getAttribute(UNIT);
+    } catch (RuntimeException recycled) {
+      // A container may take a request back once it has failed. It counts all the same.
+    }
+    if (amount == null) {
+      client.record(merchantOf(request), region, latencyUs, status >= 500, labels);
+    } else {
+      // What is no whole number is given as one that is out of range, so that it is counted.
+      long value =
+          amount instanceof Long || amount instanceof Integer ? ((Number) amount).longValue() : -1;
+      client.record(
+          merchantOf(request),
+          region,
+          latencyUs,
+          status >= 500,
+          labels,
+          value,
+          Objects.toString(unit, ""));
+    }
+  }
+
   private final class Exchange implements AsyncListener {
     private final long startNanos = System.nanoTime();
     private final HttpServletRequest request;
@@ -114,7 +174,9 @@ public final class MagpieFilter extends HttpFilter {
     void record(boolean threw) {
       if (!completed.getAndSet(true)) {
         long latencyUs = (System.nanoTime() - startNanos) / 1000;
-        client.record(merchantOf(request), region, latencyUs, threw || response.getStatus() >= 500);
+        // The container sets the status for an exception only later.
+        int status = response.getStatus();
+        MagpieFilter.this.record(request, latencyUs, threw && status < 500 ? 500 : status);
       }
     }
 
