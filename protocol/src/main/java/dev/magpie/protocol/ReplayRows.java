@@ -2,15 +2,18 @@ package dev.magpie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the CSV rows of one saved batch: one for each event that counts in the wanted windows. */
-public final class ReplayRows {
+public final class ReplayRows implements ReplayText.Lines {
   public static final String HEADER =
       "time_ms,source,merchant,region,latency_us,shard,window,failed\n";
 
-  private static final byte[] FAILED = "true\n".getBytes(UTF_8);
-  private static final byte[] SUCCEEDED = "false\n".getBytes(UTF_8);
+  private static final byte[] FAILED = "true".getBytes(UTF_8);
+  private static final byte[] SUCCEEDED = "false".getBytes(UTF_8);
 
   private final SavedBatch saved;
   private final Layout layout;
@@ -21,6 +24,9 @@ public final class ReplayRows {
   // Each of these fields ends with its comma.
   private final byte[] source;
   private final List<byte[]> regions;
+  private final @Nullable LabelColumns columns;
+  // Each of these begins with its comma.
+  private final Map<Labels, byte[]> labelFields = new HashMap<>();
   private final Digits time = new Digits();
   private final Digits latency = new Digits();
   private final Digits shard = new Digits();
@@ -51,6 +57,16 @@ public final class ReplayRows {
   }
 
   public ReplayRows(SavedBatch saved, Layout layout, long firstWindow, long lastWindow) {
+    this(saved, layout, firstWindow, lastWindow, null);
+  }
+
+  ReplayRows(
+      SavedBatch saved,
+      Layout layout,
+      long firstWindow,
+      long lastWindow,
+      @Nullable LabelColumns columns) {
+    this.columns = columns;
     this.saved = saved;
     this.layout = layout;
     this.firstWindow = firstWindow;
@@ -61,11 +77,7 @@ public final class ReplayRows {
     regions = saved.batch().regions().stream().map(ReplayRows::fieldOf).toList();
   }
 
-  /**
-   * Adds rows until the sink has this many bytes, since a batch can take 20 MB as text.
-   *
-   * @return whether all are written
-   */
+  @Override
   public boolean writeTo(ByteSink out, int enoughBytes) {
     while (out.size() < enoughBytes) {
       if (!event.next()) {
@@ -88,9 +100,30 @@ public final class ReplayRows {
         shard.write(rowStart + layout.columnOf(bytes, offset, length), out);
         window.write(counted, out);
         write(event.failed() ? FAILED : SUCCEEDED, out);
+        if (columns != null) {
+          writeLabelsAndAmount(columns, out);
+        }
+        out.unsigned('\n');
       }
     }
     return false;
+  }
+
+  private void writeLabelsAndAmount(LabelColumns wanted, ByteSink out) {
+    write(
+        labelFields.computeIfAbsent(event.labels(), labels -> fieldsOf(wanted.valuesIn(labels))),
+        out);
+    Amount amount = event.amount();
+    write(
+        (amount == null ? ",," : "," + amount.value() + "," + quoted(amount.unit()))
+            .getBytes(UTF_8),
+        out);
+  }
+
+  private static byte[] fieldsOf(List<String> values) {
+    StringBuilder fields = new StringBuilder();
+    values.forEach(value -> fields.append(',').append(quoted(value)));
+    return fields.toString().getBytes(UTF_8);
   }
 
   private static void write(byte[] field, ByteSink out) {

@@ -1,7 +1,5 @@
 package dev.magpie.cli.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
@@ -9,13 +7,15 @@ import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.LabelColumns;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.ReplayRows;
+import dev.magpie.protocol.ReplayText;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.SavedBatch;
 import java.io.FileDescriptor;
@@ -24,13 +24,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,6 +67,18 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Puts ' before each name, so that a spreadsheet keeps it as text.")
   private boolean spreadsheet;
 
+  @Option(
+      names = "--labels",
+      arity = "0..1",
+      fallbackValue = LabelColumns.ALL,
+      paramLabel = "KEYS",
+      description =
+          "Adds columns for these labels, the amount and its unit. Without KEYS, it first reads the range once to find them all.")
+  private @Nullable String labels;
+
+  @Option(names = "--json", description = "Prints an object on each line, with all labels.")
+  private boolean json;
+
   // The nodes that are known to have the role api.
   private final Set<NodeApi> readers = new HashSet<>();
   private EventFilter filter;
@@ -77,6 +92,12 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     WindowOptions named = WindowOptions.parse(from, to);
     filter = filters.filter();
+    if (json && (spreadsheet || (labels != null && !labels.equals(LabelColumns.ALL)))) {
+      throw new IllegalArgumentException(
+          "--json has no columns, so it takes neither --spreadsheet nor keys");
+    }
+    LabelColumns columns =
+        labels == null || labels.equals(LabelColumns.ALL) ? null : LabelColumns.parse(labels);
     ClusterApi cluster = url.discover();
     WindowOptions.Windows windows = named.resolve(cluster);
     first = Objects.requireNonNull(windows.from());
@@ -88,23 +109,52 @@ public final class ReplayCommand implements Callable<Integer> {
     Layout layout = cluster.readOnce(node -> servingReaders(node).settings()).layout();
     // System.out would hide a full disk or a closed pipe.
     OutputStream out = new FileOutputStream(FileDescriptor.out);
-    if (spreadsheet || Terminal.OUT.isWatched()) {
-      printForPeople(cluster, layout, out);
+    if (!json && LabelColumns.ALL.equals(labels)) {
+      columns = findColumns(cluster, layout);
+    }
+    if (json) {
+      print(cluster, layout, new ReplayText.JsonLines(layout, shown.from(), shown.to()), out);
+    } else if (spreadsheet || Terminal.OUT.isWatched()) {
+      printForPeople(cluster, layout, columns, out);
     } else {
-      printAsSaved(cluster, layout, out);
+      print(cluster, layout, new ReplayText.Csv(layout, shown.from(), shown.to(), columns), out);
     }
     return 0;
   }
 
-  private void printAsSaved(ClusterApi cluster, Layout layout, OutputStream out)
+  /** The windows are sealed, so a second replay has the same events. */
+  private LabelColumns findColumns(ClusterApi cluster, Layout layout) throws IOException {
+    Set<String> keys = new TreeSet<>();
+    replay(
+        cluster,
+        layout,
+        saved -> {
+          for (Batch.Cursor event = saved.batch().cursor(); event.next(); ) {
+            if (shown.contains(saved.open().place(layout.windowOf(event.timeMs())))) {
+              for (int i = 0; i < event.labels().size(); i++) {
+                keys.add(event.labels().key(i));
+              }
+            }
+          }
+          if (keys.size() > LabelColumns.MAX_KEYS) {
+            throw new IllegalArgumentException(
+                "the events have over "
+                    + LabelColumns.MAX_KEYS
+                    + " keys of labels. Name some after --labels, or use --json");
+          }
+        });
+    return new LabelColumns(List.copyOf(keys));
+  }
+
+  private void print(ClusterApi cluster, Layout layout, ReplayText form, OutputStream out)
       throws IOException {
-    byte[] header = ReplayRows.HEADER.getBytes(UTF_8);
+    byte[] header = form.header();
     ByteSink text = new ByteSink(2 * WRITE_BYTES).raw(header, 0, header.length);
     replay(
         cluster,
         layout,
         saved -> {
-          ReplayRows rows = new ReplayRows(saved, layout, shown.from(), shown.to());
+          ReplayText.Lines rows = form.linesOf(saved);
           while (!rows.writeTo(text, WRITE_BYTES)) {
             drain(text, out);
           }
@@ -122,14 +172,15 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   /** With names that neither a terminal nor a spreadsheet acts on. */
-  private void printForPeople(ClusterApi cluster, Layout layout, OutputStream out)
+  private void printForPeople(
+      ClusterApi cluster, Layout layout, @Nullable LabelColumns columns, OutputStream out)
       throws IOException {
     UnaryOperator<String> names =
         Terminal.OUT.isWatched() ? TextTable::printable : UnaryOperator.identity();
     EventCsv.Writer csv =
         spreadsheet
-            ? EventCsv.Writer.forSpreadsheet(out, EventCsv.REPLAY_COLUMNS, names)
-            : new EventCsv.Writer(out, EventCsv.REPLAY_COLUMNS, names);
+            ? EventCsv.Writer.forSpreadsheet(out, EventCsv.REPLAY_COLUMNS, columns, names)
+            : new EventCsv.Writer(out, EventCsv.REPLAY_COLUMNS, columns, names);
     replay(cluster, layout, saved -> write(saved, layout, csv));
     csv.flush();
   }
@@ -155,8 +206,12 @@ public final class ReplayCommand implements Callable<Integer> {
         cluster.readOnce(
             node -> {
               try {
-                servingReaders(node)
-                    .replay(group, first, last, filter, sink.andThen(saved -> begun.set(true)));
+                Consumer<SavedBatch> noted = sink.andThen(saved -> begun.set(true));
+                if (json || labels != null) {
+                  servingReaders(node).replayWithLabels(group, first, last, filter, noted);
+                } else {
+                  servingReaders(node).replay(group, first, last, filter, noted);
+                }
                 return Optional.empty();
               } catch (IOException | Refusal failure) {
                 if (begun.get()) {

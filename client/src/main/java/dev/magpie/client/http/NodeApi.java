@@ -9,6 +9,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.LabelColumns;
 import dev.magpie.protocol.NodeUrls;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
@@ -121,14 +122,20 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   /** The same, with only the events that pass a filter. */
   public void replay(int group, long from, long to, EventFilter filter, Consumer<SavedBatch> sink)
       throws IOException {
+    replay(group, from, to, filter.toParameters(), sink);
+  }
+
+  /** The same, and the events have their labels and amounts. A node of 0.5 refuses that. */
+  public void replayWithLabels(
+      int group, long from, long to, EventFilter filter, Consumer<SavedBatch> sink)
+      throws IOException {
+    replay(group, from, to, filter.toParameters() + "&labels=" + LabelColumns.ALL, sink);
+  }
+
+  private void replay(int group, long from, long to, String parameters, Consumer<SavedBatch> sink)
+      throws IOException {
     String path =
-        "/v1/replay?format=binary&group="
-            + group
-            + "&from="
-            + from
-            + "&to="
-            + to
-            + filter.toParameters();
+        "/v1/replay?format=binary&group=" + group + "&from=" + from + "&to=" + to + parameters;
     try (DataInputStream in = new DataInputStream(new BufferedInputStream(open(path), 1 << 16))) {
       for (int length = in.readInt(); length != 0; length = in.readInt()) {
         if (length < 0 || length > 2 * Batch.MAX_BYTES) {

@@ -14,6 +14,7 @@ final class Cautions {
   private boolean toldOfTime;
   private boolean toldOfColumn;
   private int lastByte;
+  private long ignored;
 
   Cautions(Consumer<String> warnings) {
     this.warnings = warnings;
@@ -62,19 +63,30 @@ final class Cautions {
   }
 
   void checkHeader(FieldPositions columns, long line) {
-    List<String> ignored = columns.possibleFailures().stream().map(FieldParsers::shown).toList();
-    if (!ignored.isEmpty() && !toldOfColumn) {
+    List<String> unknown = columns.possibleFailures().stream().map(FieldParsers::shown).toList();
+    if (!unknown.isEmpty() && !toldOfColumn) {
       toldOfColumn = true;
       warn(
           line,
-          (ignored.size() == 1 ? "the column %s is" : "the columns %s are")
-                  .formatted(String.join(", ", ignored))
+          (unknown.size() == 1 ? "the column %s is" : "the columns %s are")
+                  .formatted(String.join(", ", unknown))
               + " ignored. Only one named failed marks requests that failed, so all count as successes");
+    }
+  }
+
+  /** The first is told in full, and how many there were at the end. */
+  void noteIgnored(String fault, long line) {
+    if (ignored++ == 0) {
+      warn(line, fault + ". The event is kept without it");
     }
   }
 
   /** A file that was cut within its last number reads as a whole one. */
   void checkEnd(long lastLine) {
+    if (ignored > 1) {
+      warnings.accept(ignored + " labels and amounts are left out in all");
+    }
+    ignored = 0;
     if (lastByte >= '0' && lastByte <= '9' && lastLine > 1) {
       warn(
           lastLine,

@@ -8,6 +8,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.LabelColumns;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import java.io.ByteArrayInputStream;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -96,6 +98,7 @@ public final class EventCsv {
     private @Nullable Iterator<CsvRecord> records;
     private FieldPositions columns = FieldPositions.WITHOUT_HEADER;
     private long lastLine;
+    private boolean readsLabels = true;
 
     public Reader(InputStream in, Consumer<String> warnings) throws IOException {
       this.cautions = new Cautions(warnings);
@@ -134,10 +137,12 @@ public final class EventCsv {
     }
 
     /**
-     * Gives what {@link #next} would, with no object for a plain row. Call no other method first.
+     * Gives what {@link #next} would, without labels and amounts, and with no object for a plain
+     * row. Call no other method first.
      */
     public void readAll(RowSink rows) throws IOException {
       RowBytes bytes = new RowBytes();
+      readsLabels = false;
       skipPlainHeader();
       PlainRows plain = new PlainRows(rest, dialect, columns);
       while (plain.next(bytes)) {
@@ -244,7 +249,12 @@ public final class EventCsv {
             "a quote is not closed until a later line, so this field would swallow events");
       }
       cautions.checkTime(row.event().timeMs(), lastLine);
-      return row;
+      return readsLabels
+          ? new Row(
+              row.source(),
+              columns.labels.describe(
+                  row.event(), fields, fault -> cautions.noteIgnored(fault, lastLine)))
+          : row;
     }
 
     private String at(long lineOfTable) {
@@ -264,6 +274,7 @@ public final class EventCsv {
 
     private final CsvWriter csv;
     private final boolean hasFailed;
+    private final @Nullable LabelColumns labelColumns;
     private final UnaryOperator<String> names;
 
     /**
@@ -276,6 +287,16 @@ public final class EventCsv {
 
     /** {@code names} gives what is written for each name, and for the heading of its column. */
     public Writer(OutputStream out, List<String> columns, UnaryOperator<String> names) {
+      this(out, columns, null, names);
+    }
+
+    /** Likewise, with further columns. A label's value and a unit count as names. */
+    public Writer(
+        OutputStream out,
+        List<String> columns,
+        @Nullable LabelColumns labelColumns,
+        UnaryOperator<String> names) {
+      this.labelColumns = labelColumns;
       this.names = names;
       hasFailed = columns.contains(FAILED);
       csv =
@@ -285,6 +306,9 @@ public final class EventCsv {
               .build(out, UTF_8);
       List<String> header = new ArrayList<>(columns);
       header.subList(1, 4).replaceAll(names);
+      for (String name : labelColumns == null ? List.<String>of() : labelColumns.names()) {
+        header.add(name.equals(LabelColumns.AMOUNT) ? name : names.apply(name));
+      }
       csv.writeRecord(header);
     }
 
@@ -293,9 +317,13 @@ public final class EventCsv {
      * needs the byte order mark to read UTF-8.
      */
     public static Writer forSpreadsheet(
-        OutputStream out, List<String> columns, UnaryOperator<String> names) throws IOException {
+        OutputStream out,
+        List<String> columns,
+        @Nullable LabelColumns labelColumns,
+        UnaryOperator<String> names)
+        throws IOException {
       out.write("\uFEFF".getBytes(UTF_8));
-      return new Writer(out, columns, name -> TEXT_MARK + names.apply(name));
+      return new Writer(out, columns, labelColumns, name -> TEXT_MARK + names.apply(name));
     }
 
     public void write(String source, Event event) {
@@ -311,7 +339,18 @@ public final class EventCsv {
     }
 
     private void end(CsvWriter.CsvWriterRecord row, Event event) {
-      (hasFailed ? row.writeField(Boolean.toString(event.failed())) : row).endRecord();
+      if (hasFailed) {
+        row.writeField(Boolean.toString(event.failed()));
+      }
+      if (labelColumns != null) {
+        labelColumns.valuesIn(event.labels()).forEach(value -> row.writeField(nameOrEmpty(value)));
+        row.writeField(Objects.toString(event.amount(), "")).writeField(nameOrEmpty(event.unit()));
+      }
+      row.endRecord();
+    }
+
+    private String nameOrEmpty(String text) {
+      return text.isEmpty() ? text : names.apply(text);
     }
 
     @Override

@@ -25,6 +25,7 @@ final class FieldPositions {
   private static final Pattern WHOLE = Pattern.compile("-?\\d+");
   private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}(,\\d{3})+");
 
+  final LabelFields labels;
   private final List<String> header;
   private final int[] positions;
   // Or -1.
@@ -33,6 +34,7 @@ final class FieldPositions {
   private FieldPositions(List<String> header) {
     List<String> keys = header.stream().map(FieldPositions::keyOf).toList();
     this.header = header;
+    labels = new LabelFields(header);
     positions = COLUMNS.stream().map(FieldPositions::keyOf).mapToInt(keys::indexOf).toArray();
     failedPosition = keys.indexOf(EventCsv.FAILED);
   }
@@ -99,7 +101,9 @@ final class FieldPositions {
   /** If none is read as {@code failed}, the unknown columns. Any of them may tell of failures. */
   List<String> possibleFailures() {
     List<String> known = EventCsv.REPLAY_COLUMNS.stream().map(FieldPositions::keyOf).toList();
-    return header.stream()
+    return IntStream.range(0, header.size())
+        .filter(position -> !labels.reads(position))
+        .mapToObj(header::get)
         .filter(name -> failedPosition < 0 && !name.isBlank() && !known.contains(keyOf(name)))
         .toList();
   }
@@ -134,7 +138,7 @@ final class FieldPositions {
     return header.stream().map(FieldPositions::keyOf).mapToInt(known::indexOf).toArray();
   }
 
-  /** Whether the field at this position is no part of the event. */
+  /** Whether the field at this position is no part of the event, or only a label or an amount. */
   boolean isIgnored(int position) {
     return position != failedPosition
         && IntStream.of(positions).noneMatch(used -> used == position);

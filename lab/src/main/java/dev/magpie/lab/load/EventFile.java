@@ -3,9 +3,11 @@ package dev.magpie.lab.load;
 import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.lab.csv.WindowSorter;
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
 import dev.magpie.summary.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -132,13 +134,28 @@ final class EventFile implements Closeable {
     out.writeString(event.region());
     out.writeVarint(event.latencyUs());
     out.writeVarint(event.failed() ? 1 : 0);
+    out.writeVarint(event.labels().size());
+    for (int i = 0; i < event.labels().size(); i++) {
+      out.writeString(event.labels().key(i));
+      out.writeString(event.labels().value(i));
+    }
+    Long amount = event.amount();
+    out.writeVarint(amount == null ? 0 : 1 + amount);
+    out.writeString(event.unit());
   }
 
   private static Row rowIn(ByteSource in, long sliceMs) {
+    String source = in.text();
+    Event bare =
+        new Event(sliceMs + in.unsigned(), in.text(), in.text(), in.unsigned(), in.unsigned() == 1);
+    Map<String, String> labels = new HashMap<>();
+    for (long left = in.unsigned(); left > 0; left--) {
+      labels.put(in.text(), in.text());
+    }
+    long amount = in.unsigned() - 1;
+    String unit = in.text();
     return new Row(
-        in.text(),
-        new Event(
-            sliceMs + in.unsigned(), in.text(), in.text(), in.unsigned(), in.unsigned() == 1));
+        source, bare.describedBy(Labels.of(labels), amount < 0 ? null : new Amount(amount, unit)));
   }
 
   @Override

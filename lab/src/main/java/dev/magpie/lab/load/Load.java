@@ -103,7 +103,16 @@ public final class Load {
       recordedUntilMs.set(timeMs);
       lagMs = Math.max(lagMs, WallClock.sleepUntil(timeMs));
       Objects.requireNonNull(clients.get(row.source()), "the file changed while it was sent")
-          .record(timeMs, event.merchant(), event.region(), event.latencyUs(), event.failed());
+          .record(
+              new Event(
+                  timeMs,
+                  event.merchant(),
+                  event.region(),
+                  event.latencyUs(),
+                  event.failed(),
+                  event.labels(),
+                  event.amount(),
+                  event.unit()));
       reportIfDue();
     }
     recordedUntilMs.set(Long.MAX_VALUE);
@@ -141,6 +150,11 @@ public final class Load {
       @Nullable Long seed, @Nullable Long shiftMs, long durationMs, long events, long lagMs) {
     ClientStats stats = fleet.finish(LAST_RECEIPTS);
     Pacer.lagProblem(lagMs).ifPresent(progress);
+    if (stats.ignored() > 0) {
+      progress.accept(
+          stats.ignored()
+              + " labels and amounts were left out, since the cluster's upgrade is not finalized");
+    }
     long tookMs = Math.max(durationMs, System.currentTimeMillis() - startMs);
     return new LoadReport(
         stats.saved() == events,

@@ -77,7 +77,7 @@ class EventCsvTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (EventCsv.Writer out =
         spreadsheet
-            ? EventCsv.Writer.forSpreadsheet(bytes, EventCsv.REPLAY_COLUMNS, name -> name)
+            ? EventCsv.Writer.forSpreadsheet(bytes, EventCsv.REPLAY_COLUMNS, null, name -> name)
             : new EventCsv.Writer(bytes, EventCsv.REPLAY_COLUMNS)) {
       for (String name :
           List.of(
@@ -281,7 +281,7 @@ class EventCsvTest {
   @Test
   void aFileForSpreadsheetsMarksEveryNameAsText() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (var out = EventCsv.Writer.forSpreadsheet(bytes, EventCsv.COLUMNS, name -> name)) {
+    try (var out = EventCsv.Writer.forSpreadsheet(bytes, EventCsv.COLUMNS, null, name -> name)) {
       out.write("007", new Event(1, "=1+2", "MARCH1", 7));
     }
     assertThat(bytes.toString(UTF_8))

@@ -162,7 +162,8 @@ public interface Backend {
       long from, long to, EventFilter filter, LatencyQuestion latencies);
 
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */
-  CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter);
+  CompletableFuture<Replay> replay(
+      int group, long from, long to, EventFilter filter, boolean described);
 
   /** Where a replay gets its memory. */
   Loans loans();

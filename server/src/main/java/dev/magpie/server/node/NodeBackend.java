@@ -278,14 +278,15 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
+  public CompletableFuture<Replay> replay(
+      int group, long from, long to, EventFilter filter, boolean described) {
     Core core = coreAs(Role.API);
     Windows range = new Windows(from, to);
     CompletableFuture<Windows> read =
         filter.datedByEvent()
             ? core.rollups().findRedated(from, to, true).thenApply(found -> found.spanWith(range))
             : CompletableFuture.completedFuture(range);
-    return read.thenCompose(all -> core.replays().open(group, range, all, filter))
+    return read.thenCompose(all -> core.replays().open(group, range, all, filter, described))
         .thenApply(steps -> steps::get);
   }
 

@@ -288,7 +288,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
+  public CompletableFuture<Replay> replay(
+      int group, long from, long to, EventFilter filter, boolean described) {
     return replays.apply(group);
   }
 

@@ -1,15 +1,11 @@
 package dev.magpie.server.api.routes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.magpie.protocol.ByteSink;
-import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.ReplayRows;
+import dev.magpie.protocol.ReplayText;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.api.http.StreamedBody;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.function.Predicate;
 
 /** How a replay is written. */
@@ -57,30 +53,30 @@ interface ReplayFormat {
     }
   }
 
-  /** A row for each event that counts in one of the windows. */
-  record Csv(Layout layout, WindowParameters.Range range, ByteSink text) implements ReplayFormat {
+  /** A line for each event that counts in one of the windows. */
+  record Text(ReplayText form, ByteSink text) implements ReplayFormat {
     private static final int STEP_BYTES = 8 << 10;
 
-    Csv(Layout layout, WindowParameters.Range range) {
-      this(layout, range, new ByteSink(2 * STEP_BYTES));
+    Text(ReplayText form) {
+      this(form, new ByteSink(2 * STEP_BYTES));
     }
 
     @Override
     public String contentType() {
-      return "text/csv; charset=utf-8; header=present";
+      return form.contentType();
     }
 
     @Override
     public void begin(ByteBuf out) {
-      ByteBufUtil.writeAscii(out, ReplayRows.HEADER);
+      out.writeBytes(form.header());
     }
 
     @Override
     public Predicate<ByteBuf> writerOf(SavedBatch saved) {
-      ReplayRows rows = new ReplayRows(saved, layout, range.from(), range.to());
+      ReplayText.Lines lines = form.linesOf(saved);
       return out -> {
         text.clear();
-        boolean done = rows.writeTo(text, STEP_BYTES);
+        boolean done = lines.writeTo(text, STEP_BYTES);
         out.writeBytes(text.array(), 0, text.size());
         return done;
       };
@@ -89,10 +85,9 @@ interface ReplayFormat {
     @Override
     public void end(ByteBuf out) {}
 
-    /** A quote that is never closed, in a row of one field: no CSV reader takes it for an event. */
     @Override
     public byte[] brokenOff(Refusal why) {
-      return ("\"BROKEN OFF: " + why.detail().replace('"', '\'') + "\n").getBytes(UTF_8);
+      return form.brokenOff(why.detail());
     }
   }
 }

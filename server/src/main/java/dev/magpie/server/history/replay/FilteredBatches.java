@@ -21,8 +21,11 @@ import java.util.function.IntUnaryOperator;
 final class FilteredBatches {
   private final EntryReader reader = new EntryReader();
   private final EventSelection selection;
+  private final boolean described;
 
-  FilteredBatches(EventFilter filter, Layout layout, Windows range, Windows read) {
+  FilteredBatches(
+      EventFilter filter, Layout layout, Windows range, Windows read, boolean described) {
+    this.described = described;
     selection = new EventSelection(filter, layout, range, read, (own, window, events) -> {});
   }
 
@@ -36,7 +39,7 @@ final class FilteredBatches {
     for (LoggedBatch batch : reader.read(entry)) {
       int size = selection.select(batch, entry.open());
       if (size > 0) {
-        add(batch, selection.decoded(), size, selection::event, builder);
+        add(batch, selection.decoded(), size, selection::event, described, builder);
       }
       if (size > 0 || batches.isEmpty()) {
         batches.add(finish(builder, batch.head()));
@@ -46,14 +49,20 @@ final class FilteredBatches {
   }
 
   /** Without a filter it keeps every batch, with all its events, whatever their windows. */
-  static Function<GroupEntry, List<Batch>> unfiltered() {
+  static Function<GroupEntry, List<Batch>> unfiltered(boolean described) {
     EntryReader reader = new EntryReader();
     DecodedEvents decoder = new DecodedEvents();
     return entry -> {
       List<Batch> batches = new ArrayList<>();
       BatchBuilder builder = new BatchBuilder();
       for (LoggedBatch batch : reader.read(entry)) {
-        add(batch, batch.loadInto(decoder), batch.head().size(), event -> event, builder);
+        add(
+            batch,
+            batch.loadInto(decoder),
+            batch.head().size(),
+            event -> event,
+            described,
+            builder);
         batches.add(finish(builder, batch.head()));
       }
       return batches;
@@ -66,6 +75,7 @@ final class FilteredBatches {
       DecodedEvents events,
       int size,
       IntUnaryOperator picked,
+      boolean described,
       BatchBuilder builder) {
     for (int i = 0; i < size; i++) {
       int event = picked.applyAsInt(i);
@@ -79,10 +89,13 @@ final class FilteredBatches {
           batch.regions().get(events.regions()[event]),
           events.latenciesUs()[event]);
       builder.flagLast(events.flagsOf(event));
+      if (described) {
+        builder.describeLast(events.labelsOf(event, batch.list()), events.amountOf(event));
+      }
     }
   }
 
-  /** In rows, which every release's readers take. */
+  /** In rows, which every release's readers take, unless it has labels or amounts. */
   private static Batch finish(BatchBuilder builder, BatchHead head) {
     byte[] rows = builder.toBytes(head.id(), head.settledBelow());
     builder.clear();

@@ -46,12 +46,16 @@ public final class Replays {
    */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
       int group, long from, long to, EventFilter filter) {
-    return open(group, new Windows(from, to), new Windows(from, to), filter);
+    return open(group, new Windows(from, to), new Windows(from, to), filter, true);
   }
 
-  /** The same, but it reads on through the windows around the range, as far as those are kept. */
+  /**
+   * The same, but it reads on through the windows around the range, as far as those are kept.
+   *
+   * @param described whether the events keep their labels and amounts
+   */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
-      int group, Windows range, Windows read, EventFilter filter) {
+      int group, Windows range, Windows read, EventFilter filter, boolean described) {
     GroupLog log = new GroupLog(context, group);
 
     return Retry.within(
@@ -68,8 +72,8 @@ public final class Replays {
                 new Reading(
                     () -> LostEntries.refuseIfLost(scan.next(READ_BYTES), Retry::reasonOf),
                     filter.equals(EventFilter.ALL)
-                        ? FilteredBatches.unfiltered()
-                        : new FilteredBatches(filter, context.layout(), range, read)::of,
+                        ? FilteredBatches.unfiltered(described)
+                        : new FilteredBatches(filter, context.layout(), range, read, described)::of,
                     context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
   }

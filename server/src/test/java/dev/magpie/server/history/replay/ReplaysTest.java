@@ -36,7 +36,9 @@ class ReplaysTest {
         new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
     Replays.Reading steps =
         new Replays.Reading(
-            () -> completedFuture(reads.remove()), FilteredBatches.unfiltered(), Runnable::run);
+            () -> completedFuture(reads.remove()),
+            FilteredBatches.unfiltered(false),
+            Runnable::run);
 
     for (long sequence = 0; sequence < 20; sequence++) {
       assertThat(steps.next().join())
