@@ -91,7 +91,7 @@ def names(spelt: Sequence[str], most_shared: int = 16) -> bytes:
 
 
 def head(form: int, source: str, session: str, sequence: int, settled_below: int, stamp: int, watermark: int) -> bytes:
-    return uint(form) + text(source) + text(session) + uint(sequence) + uint(settled_below) + uint(zigzag(stamp)) + uint(zigzag(watermark))
+    return uint(form) + text(source) + text(session) + uint(sequence) + uint(settled_below) + uint(zigzag(stamp)) + uint(zigzag(watermark)) + (uint(0) if form == 6 else b"")
 
 
 def held(have: NameList, used: NameList) -> bytes:

@@ -185,7 +185,7 @@
 - [How soon the metadata store is back](decisions/voters/metadata-failover.md): in force. In about a second, after five waits were cut.
 - [Voters that return with an old disk](decisions/voters/old-disk-voters.md): in force. An election needs one more promise while a voter is unproven.
 - [What the voters cost an idle cluster](decisions/voters/quiet-voters.md): in force. Seven changes save a quarter of its wake-ups. The aim of 0.1 cores is missed.
-- [A single voter asks before each transaction](decisions/voters/single-voter-asks-before-each-write.md): in force. While two other machines have storage, a single voter proposes nothing until one of them has confirmed that it is still alone.
+- [A single voter asks before each transaction](decisions/voters/single-voter-asks-before-each-write.md): in force. Once another machine has storage, a single voter proposes nothing until one such has confirmed that it is still alone.
 - [Any node stops voters that were superseded](decisions/voters/superseded-voters.md): partly overturned. Any node that knows their successors. Later: A first voter waits for a storage node.
 - [All three copies with `copies = 3`, and four voters on five machines](decisions/voters/three-copies-and-four-voters.md): in force. With a spare machine, `copies = 3` takes all three copies for a receipt, and a new cluster of five machines gets four voters unless only five outlast every zone.
 - [What a voter does when its disk fails](decisions/voters/voter-disks.md): in force. It takes no more writes, starts again, and first puts its log on disk anew.
@@ -195,7 +195,8 @@
 - [One closing rule](decisions/windows/closing-rule.md): in force. By one rule of five sentences. No deadline of a result cuts it short.
 - [`cut_short` follows from recorded facts](decisions/windows/cut-short-from-facts.md): in force. A window is marked when senders with over 1% of the recent events have not affirmed it, and nothing estimates a sender's habits.
 - [The rule for late events](decisions/windows/late-events.md): partly overturned. Into the oldest open window, and its receipt says so. Later: The grace is no longer given again after a takeover.
-- [A small sender that surges while it is missing](decisions/windows/small-senders-that-surge.md): in force for the rule, which stays. A review found three of the four cases merely costly, and they are known issues now.
+- [Three more facts for `cut_short`](decisions/windows/late-senders-and-backlogs.md): in force. A missing number and redated events count against a sender without watermarks, and a stated backlog adds to any session's weight.
+- [A small sender that surges while it is missing](decisions/windows/small-senders-that-surge.md): partly overturned. The rule of 1% stays. A review found three of the four cases merely costly, and they mark windows now.
 - [Waiting for OpenTelemetry's exporters](decisions/windows/waiting-for-exporters.md): in force. While the cluster takes spans, its grace is at least six seconds.
 - [When does a window close?](decisions/windows/watermarks.md): partly overturned. When its senders are done, but for 0.1% of its events; and late if Magpie held them up. Later: One rule replaced its holds. Later: The 0.1% is gone.
 
@@ -231,6 +232,7 @@
 - [Form 6 and standbys that follow, against 0.5.0](measurements/speed-of-form-6-and-standbys.md): a measurement. A failure costs a quarter of the time that it did. The CPU is unchanged, where it should have halved.
 - [What the cheaper parts add up to](measurements/speed-of-the-merged-code.md): a measurement. A failure at peak costs about a third of the time. No gain in CPU at the reference load, and a backlog at five times that.
 - [What is left of a takeover, and why a patient compiler does not cure it](measurements/takeover-and-the-compilers.md): a measurement. The timeout, the wait for senders, and a replay that lacks a processor. A low priority for the JIT gains too little.
+- [Ten machines at the target's rate for each](measurements/ten-machines.md): a measurement.
 - [From a crash of all until the nodes have joined](measurements/time-to-join.md): a measurement. In cold code and the JIT, and not in waits of the voters.
 - [Where a close spends its time](measurements/tracing-the-close.md): a measurement. Half before the last seal. The fold now runs while the seal is written, and many regions on several threads.
 - [The runs behind five defaults](measurements/trade-off-runs.md): a measurement. 160 runs before version 0.2.

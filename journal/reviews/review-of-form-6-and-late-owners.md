@@ -63,7 +63,7 @@ A case is impossible only if a promise forbids the mark in the complete run, and
 | Its batch is missing, and the next number has come. | **Costly.** Timed sessions, whose numbers are times, are known by their names and can be left out. Other senders that skip numbers would be marked, as they are today if they send watermarks. It is also untrue that no bytes could part this pair: the previous number would. |
 | Such a sender turns late, and none of its late events has come. | **Impossible,** since a healthy cluster marks nothing. The table lacked this pair, which is the one that the term needs. |
 
-The three costly cases are in [the known issues](../../docs/guide/known-issues.md#answers). The two without watermarks have tests that are expected to fail: one window lacks a quarter of its events, and others have 27 of 97 and 29 of 110 redated, all unmarked.
+The three costly cases were known issues, and are [fixed now](../decisions/windows/late-senders-and-backlogs.md). The two without watermarks have tests that are expected to fail: one window lacks a quarter of its events, and others have 27 of 97 and 29 of 110 redated, all unmarked.
 The slow link has none, since it needs the new field first.
 
 ## What was only skimmed, or not read

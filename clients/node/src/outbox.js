@@ -11,7 +11,7 @@ import { WITHDRAWN_LIST } from "./wire.js";
  * @property {number} offsetMs
  * @property {number} position how many events were recorded before the first that it may hold
  * @property {number} [partOf] the number under which its events were first sent, and refused
- * @property {boolean} [followsDrop] events were dropped just before its first
+ * @property {number} [droppedBefore] how many events were dropped just before its first
  */
 /** @typedef {Batch & {frame: Buffer, listId: string, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
 
@@ -29,8 +29,8 @@ export class Outbox {
   closed = false;
   accepted = 0;
   #seen = 0;
-  /** @type {number[]} where events were dropped: how many had been accepted before, for each place that no batch has passed */
-  #drops = [];
+  /** @type {Map<number, number>} how many events were dropped at each place that no batch has passed. A place is the number accepted before */
+  #drops = new Map();
   #settings;
   #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0 };
 
@@ -44,7 +44,7 @@ export class Outbox {
   add(event) {
     if (this.closed || this.#counts.pending >= this.#settings.maxPending) {
       this.#counts.dropped++;
-      if (!this.closed && this.#drops.at(-1) !== this.accepted) this.#drops.push(this.accepted);
+      if (!this.closed) this.#drops.set(this.accepted, (this.#drops.get(this.accepted) ?? 0) + 1);
       this.#settings.warn("drops events", this.closed ? "it is closed" : "its buffer is full");
       return false;
     }
@@ -62,7 +62,16 @@ export class Outbox {
 
   /** Whether events were dropped just after the last batch. */
   isAtDrop() {
-    return this.#drops[0] === this.accepted - this.buffer.length;
+    return this.#drops.has(this.accepted - this.buffer.length);
+  }
+
+  /**
+   * The events that wait behind the first ready batch, and those that were dropped since the batch before it.
+   * @param {Batch} first
+   */
+  backlog(first) {
+    const inReady = this.ready.reduce((sum, batch) => sum + batch.events.length + (batch.droppedBefore ?? 0), 0);
+    return [...this.#drops.values()].reduce((sum, count) => sum + count, inReady - first.events.length + this.buffer.length);
   }
 
   /** The events since the last call, which must come before they are cut. */
@@ -78,10 +87,11 @@ export class Outbox {
    */
   cut(offsetMs, mostEvents = this.batchEvents) {
     const position = this.accepted - this.buffer.length;
-    const followsDrop = this.isAtDrop();
-    if (followsDrop) this.#drops.shift();
-    const events = this.buffer.splice(0, Math.min(mostEvents, (this.#drops[0] ?? Infinity) - position));
-    const batch = { position, events, offsetMs, followsDrop };
+    const droppedBefore = this.#drops.get(position) ?? 0;
+    this.#drops.delete(position);
+    const [nextDrop = Infinity] = this.#drops.keys();
+    const events = this.buffer.splice(0, Math.min(mostEvents, nextDrop - position));
+    const batch = { position, events, offsetMs, droppedBefore };
     this.ready.push(batch);
     return batch;
   }

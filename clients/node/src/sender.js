@@ -261,13 +261,13 @@ export class Sender {
     }
     const batch = this.#maySend() && this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED && (outbox.ready[0] ?? this.#cut(link));
     if (!batch) return;
-    if (batch.followsDrop) this.#gaps.add(this.#sequence++);
+    if (batch.droppedBefore) this.#gaps.add(this.#sequence++);
     // No watermark may pass events that are yet to be sent, or dropped ones that are yet to be left a gap.
     const watermarkMs = outbox.ready.length > 1 || outbox.isAtDrop() ? NO_WATERMARK : this.#watermarkMs(link);
     const stampMs = nowMs() + link.clock.offsetMs;
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
     // Every try has these bytes, whatever a later greeting offers.
-    const frame = this.#sendsCoded ? encodeCoded(head, batch.events, batch.offsetMs, this.#list.names) : encodeRows(head, batch.events, batch.offsetMs);
+    const frame = this.#sendsCoded ? encodeCoded(head, outbox.backlog(batch), batch.events, batch.offsetMs, this.#list.names) : encodeRows(head, batch.events, batch.offsetMs);
     const sent = { ...batch, frame, listId: this.#list.names.id, attempts: 0, sentAtMs: 0, inFlight: false };
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();

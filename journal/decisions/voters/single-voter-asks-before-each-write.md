@@ -1,6 +1,6 @@
 # A single voter asks before each transaction
 
-Status: in force. While two other machines have storage, a single voter proposes nothing until one of them has confirmed that it is still alone.
+Status: in force. Once another machine has storage, a single voter proposes nothing until one such has confirmed that it is still alone.
 
 ## The problem
 
@@ -21,7 +21,7 @@ A transaction costs one more round trip, and an idle cluster sends nothing more.
 
 ## The options
 
-Only the last was built.
+Only the last two were built.
 
 | Option | Why not |
 |---|---|
@@ -29,14 +29,14 @@ Only the last was built.
 | Notice the jump of the wall clock | The guest's clock may be resumed too. |
 | Take any report that arrives after the request | It may have been in a socket's buffer when the snapshot was taken. |
 | Hold the proposal until a node answers | ZooKeeper's pings queue behind it, so sessions would time out while the voter claimed to serve. |
-| Ask also on two machines | The metadata would stop whenever the other machine is away. Receipts stop then anyway, so [a review](../../reviews/review-of-form-6-and-late-owners.md#the-single-voter) calls this merely costly, and it is a known issue. |
+| Do not ask on two machines | It was the first design, so that the metadata would not stop whenever the other machine is away. Receipts stop then anyway, so [a review](../../reviews/review-of-form-6-and-late-owners.md#the-single-voter) called the question merely costly, and the exception is gone. |
 | **Ask before each proposal** | Chosen. |
 
 ## What remains
 
-A snapshot from before the cluster had three storage machines knows of at most one other. If that one is silent, the voter holds the same as after that machine's crash, and goes on. The terms name this.
+A snapshot from before the cluster had a second storage machine knows nobody to ask. The terms name this.
 
 ## Tests
 
 In `SeatGrowthTest`, the first process stands for the snapshot: it idles without messages while the cluster grows from a copy of its disk. With the check taken out, it took a write that the real cluster lacked.
-Further cases show that either of two members may be away without an election, that the only other member may be, and that an empty node and a node without the new question can confirm.
+Further cases show that either of two members may be away without an election, that it waits for its only other member, and that an empty node and a node without the new question can confirm.

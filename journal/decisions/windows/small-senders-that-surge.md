@@ -1,6 +1,6 @@
 # A small sender that surges while it is missing
 
-Status: in force for the rule, which stays. [A review](../../reviews/review-of-form-6-and-late-owners.md#the-argument-about-senders) found three of the four cases merely costly, and they are known issues now.
+Status: partly overturned. The rule of 1% stays. [A review](../../reviews/review-of-form-6-and-late-owners.md#the-argument-about-senders) found three of the four cases merely costly, and [they mark windows now](late-senders-and-backlogs.md).
 
 ## The problem
 

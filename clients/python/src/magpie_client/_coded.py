@@ -24,7 +24,7 @@ _CLASSES = "   0123456789abcdef"
 
 
 def encode_coded(events: list[Event], offset_ms: int, held: NameList) -> bytes:
-    """All that follows the watermark. The offset turns the monotonic clock into the cluster's time."""
+    """All that follows the backlog. The offset turns the monotonic clock into the cluster's time."""
     if not events:
         # It uses no list, so that it cannot be refused for one.
         return _progress(held, NameList()) + unsigned(0) + unsigned(0) + NameList().id

@@ -42,7 +42,7 @@ class Batch:
     offset_ms: int
     position: int  # how many events were recorded before the first that it may hold
     part_of: int | None = None  # the number under which its events were first sent, and refused
-    follows_drop: bool = False  # events were dropped just before its first
+    dropped_before: int = 0  # how many events were dropped just before its first
     frame: bytes = b""
     list_id: bytes = b""  # of the list that the frame uses
     attempts: int = 0
@@ -71,8 +71,8 @@ class Outbox:
         self._seen_in_buffer = 0
         self._unseen_in_batches: list[Event] = []
         self._batched_events = 0
-        # Where events were dropped: how many had been taken before, for each place that no batch has passed.
-        self._drops: deque[int] = deque()
+        # How many events were dropped at each place that no batch has passed. A place is the number taken before.
+        self._drops: Counter[int] = Counter()
         self._counts: Counter[str] = Counter()
         self._changed = threading.Condition()
 
@@ -87,14 +87,19 @@ class Outbox:
     def _drop(self) -> None:
         with self._changed:
             self._counts["dropped"] += 1
-            position = self._cut_events + len(self.buffer)
-            if not self.closed and (not self._drops or self._drops[-1] < position):
-                self._drops.append(position)
+            if not self.closed:
+                self._drops[self._cut_events + len(self.buffer)] += 1
 
     def is_at_drop(self) -> bool:
         """Whether events were dropped just after the last batch."""
         with self._changed:
-            return bool(self._drops) and self._drops[0] == self._cut_events
+            return self._cut_events in self._drops
+
+    def backlog(self, first: Batch) -> int:
+        """The events that wait behind the first ready batch, and those that were dropped since the batch before it."""
+        with self._changed:
+            in_ready = sum(len(batch.events) + batch.dropped_before for batch in self.ready)
+            return in_ready - len(first.events) + len(self.buffer) + sum(self._drops.values())
 
     def is_all_in_flight(self) -> bool:
         with self._changed:
@@ -114,12 +119,10 @@ class Outbox:
     def cut(self, offset_ms: int, most_events: int = _BATCH_EVENTS) -> Batch:
         """A batch ends where events were dropped, so that each loss lies between two batches."""
         with self._changed:
-            follows_drop = self.is_at_drop()
-            if follows_drop:
-                self._drops.popleft()
+            dropped_before = self._drops.pop(self._cut_events, 0)
             if self._drops:
-                most_events = min(most_events, self._drops[0] - self._cut_events)
-            batch = Batch(self.buffer[:min(most_events, self.batch_events)], offset_ms, self._cut_events, follows_drop=follows_drop)
+                most_events = min(most_events, min(self._drops) - self._cut_events)
+            batch = Batch(self.buffer[:min(most_events, self.batch_events)], offset_ms, self._cut_events, dropped_before=dropped_before)
             size = len(batch.events)
             self._unseen_in_batches += batch.events[self._seen_in_buffer:]
             self._seen_in_buffer = max(0, self._seen_in_buffer - size)

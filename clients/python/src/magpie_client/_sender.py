@@ -249,7 +249,7 @@ class Sender:
                 self._transmit(link, unanswered)
         while self._may_send() and self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
             encoded = self._encode(batch)
-            if batch.follows_drop:
+            if batch.dropped_before:
                 self._gaps.add(self._sequence)
                 self._sequence += 1
             watermark_ms = self._watermark_ms(link)
@@ -257,7 +257,8 @@ class Sender:
             if len(outbox.ready) > 1 or outbox.is_at_drop():
                 watermark_ms = _wire.NO_WATERMARK
             batch.frame = _wire.encode_batch(
-                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms, watermark_ms, *encoded)
+                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms,
+                watermark_ms, outbox.backlog(batch), *encoded)
             if not outbox.number(self._sequence):
                 return
             if len(outbox.sent) == 1:

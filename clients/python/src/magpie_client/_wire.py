@@ -12,6 +12,7 @@ MAX_REPLY_BYTES = 1 << 20
 NO_SEQUENCE = -1
 NO_WATERMARK = -(1 << 63)
 LAST_WATERMARK = (1 << 63) - 1
+_MAX_BACKLOG = (1 << 31) - 1
 ROWS_FORM = 3
 CODED_FORM = 6
 WITHDRAWN_LIST = "withdrawn_list"
@@ -53,10 +54,11 @@ def opening(token: str | None) -> bytes:
     return b"\x89MGP\x02" if token is None else b"\x89MGT\x02" + _frame(token.encode())
 
 
-def encode_batch(source: bytes, session: bytes, sequence: int, settled_below: int, stamp_ms: int, watermark_ms: int, form: int, body: bytes) -> bytes:
+def encode_batch(source: bytes, session: bytes, sequence: int, settled_below: int, stamp_ms: int, watermark_ms: int,
+                 backlog: int, form: int, body: bytes) -> bytes:
     return _frame(b"".join([
         unsigned(form), sized(source), sized(session), unsigned(sequence), unsigned(settled_below),
-        signed(stamp_ms), signed(watermark_ms), body]))
+        signed(stamp_ms), signed(watermark_ms), unsigned(min(backlog, _MAX_BACKLOG)) if form == CODED_FORM else b"", body]))
 
 
 def encode_rows(events: list[Event], offset_ms: int) -> bytes:

@@ -84,9 +84,10 @@ final class Encoding {
     return coded && events.size() > 0 ? list : NameList.NONE;
   }
 
-  byte[] encode(BatchBuilder events, BatchId id, long settledBelow, long stampMs, long markMs) {
+  byte[] encode(
+      BatchBuilder events, BatchId id, long settledBelow, long stampMs, long markMs, int backlog) {
     return coded
-        ? events.toCoded(id, settledBelow, stampMs, markMs, listFor(events), held)
+        ? events.toCoded(id, settledBelow, stampMs, markMs, backlog, listFor(events), held)
         : events.toColumns(id, settledBelow, stampMs, markMs);
   }
 }

@@ -13,6 +13,11 @@ interface Host {
 
     void send(byte[] batch);
 
+    /** Whether a batch waits for the network to take earlier ones. Its end wakes the guest. */
+    default boolean isBackedUp() {
+      return false;
+    }
+
     void close();
   }
 

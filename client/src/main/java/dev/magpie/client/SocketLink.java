@@ -91,6 +91,11 @@ final class SocketLink implements Host.Link {
   }
 
   @Override
+  public boolean isBackedUp() {
+    return !queued.isEmpty();
+  }
+
+  @Override
   public void close() {
     closed = true;
     release();
@@ -103,9 +108,13 @@ final class SocketLink implements Host.Link {
           connected();
         }
       } else if (!broken) {
+        boolean wasBackedUp = isBackedUp();
         writeRest();
         writeQueued();
         read();
+        if (wasBackedUp && !isBackedUp() && !broken) {
+          guest.wake();
+        }
       }
     } catch (IOException | RuntimeException failure) {
       fail(failure);

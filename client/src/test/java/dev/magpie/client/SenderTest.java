@@ -1124,4 +1124,23 @@ class SenderTest {
       world.assertAllSavedOnce();
     }
   }
+
+  @Test
+  void noBatchIsWrittenWhileTheLinkIsBackedUpSoEachStatesAllThatWaits() {
+    World world = new World();
+    world.load(1000);
+    world.host.run(1000);
+    int before = world.host.stored.size();
+    world.a.backedUp = true;
+    for (int i = 0; i < 30; i++) {
+      LongStream.range(0, 1000).forEach(n -> world.record("r"));
+      world.host.run(100);
+    }
+    world.a.backedUp = false;
+    world.assertAllSavedOnce();
+
+    assertThat(world.host.stored.values().stream().skip(before).limit(3))
+        .extracting(stored -> stored.batch().retryInfo().backlog())
+        .containsExactly(20_000, 10_000, 0);
+  }
 }

@@ -46,6 +46,7 @@ final class SimulatedHost implements Host {
     long flushEveryMs;
     // Each receipt carries its next piece.
     NameList offered = NameList.NONE;
+    boolean backedUp;
     int connections;
     int batches;
   }
@@ -182,6 +183,11 @@ final class SimulatedHost implements Host {
     @Override
     public String url() {
       return url;
+    }
+
+    @Override
+    public boolean isBackedUp() {
+      return node(url).backedUp;
     }
 
     @Override

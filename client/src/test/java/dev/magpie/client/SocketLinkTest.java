@@ -61,6 +61,7 @@ class SocketLinkTest implements Host.Guest {
   private static Credentials trusting;
 
   private final EventLoop loop = EventLoop.start("test");
+  private final CompletableFuture<Void> woken = new CompletableFuture<>();
   private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
 
   @BeforeAll
@@ -90,7 +91,9 @@ class SocketLinkTest implements Host.Guest {
   }
 
   @Override
-  public void wake() {}
+  public void wake() {
+    woken.complete(null);
+  }
 
   @Override
   public void replied(Host.Link link, Reply reply) {
@@ -134,7 +137,10 @@ class SocketLinkTest implements Host.Guest {
         loop.offer(() -> link.send(batch));
       }
       assertThat(heard.take()).isInstanceOf(Reply.Greeting.class);
+      boolean wasBackedUp = CompletableFuture.supplyAsync(link::isBackedUp, loop::offer).join();
       loop.offer(() -> allSent.complete(null));
+      assertThat(wasBackedUp).isTrue();
+      woken.join();
       for (int sequence = 0; sequence < 20; sequence++) {
         assertThat(heard.take().equals(new Reply.Saved(sequence, receipt, null))).isTrue();
       }

@@ -241,11 +241,23 @@ public final class BatchBuilder {
       long watermarkMs,
       NameList list,
       @Nullable ListProgress held) {
+    return toCoded(id, settledBelow, stampMs, watermarkMs, 0, list, held);
+  }
+
+  /** Likewise, from a sender that has a {@link RetryInfo#backlog}. */
+  public byte[] toCoded(
+      BatchId id,
+      long settledBelow,
+      long stampMs,
+      long watermarkMs,
+      int backlog,
+      NameList list,
+      @Nullable ListProgress held) {
     if (size > Batch.MAX_EVENTS) {
       throw Batch.tooLarge();
     }
     ByteSink out = EventArrays.sink();
-    new Preamble(Batch.CODED_FORM, id, settledBelow, stampMs, watermarkMs, held)
+    new Preamble(Batch.CODED_FORM, id, settledBelow, stampMs, watermarkMs, backlog, held)
         .writeTo(out, list.id());
     EventArrays arrays = EventArrays.withRoomFor(size);
     int[] merchants = readInto(arrays);
@@ -289,7 +301,7 @@ public final class BatchBuilder {
       int version, BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     int likelyBytes = version == Batch.COLUMNS_VERSION ? eventBytes() * 5 / 8 : eventBytes();
     ByteSink out = new ByteSink(likelyBytes + 256 + 16 * regions.size());
-    new Preamble(version, id, settledBelow, stampMs, watermarkMs, null)
+    new Preamble(version, id, settledBelow, stampMs, watermarkMs, 0, null)
         .writeTo(out, NameList.NO_ID);
     out.unsigned(regions.size());
     regions.forEach(out::text);

@@ -108,4 +108,10 @@ public record Layout(long windowMs, int shards, int spread, int groups) {
       throw new IllegalArgumentException(rule);
     }
   }
+
+  /** How many groups share a source's events. All of them hear of the whole batch. */
+  public int groupsOf(String source) {
+    int rowStart = rowStartOf(source);
+    return groupOf(rowStart + columns() - 1) - groupOf(rowStart) + 1;
+  }
 }

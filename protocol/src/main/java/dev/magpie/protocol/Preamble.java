@@ -9,11 +9,12 @@ record Preamble(
     long settledBelow,
     long stampMs,
     long watermarkMs,
+    int backlog,
     @Nullable ListProgress held) {
 
   /** One of form 1, which has no stamp. */
   Preamble(BatchId id, long settledBelow) {
-    this(Batch.VERSION, id, settledBelow, Batch.NO_STAMP, Batch.NO_WATERMARK, null);
+    this(Batch.VERSION, id, settledBelow, Batch.NO_STAMP, Batch.NO_WATERMARK, 0, null);
   }
 
   /** Checks only the form and the id. The source must hold the whole batch for {@link #held}. */
@@ -26,8 +27,9 @@ record Preamble(
     long settledBelow = in.unsigned();
     long stampMs = form >= Batch.STAMPED_VERSION ? in.signed() : Batch.NO_STAMP;
     long watermarkMs = form >= Batch.WATERMARKED_VERSION ? in.signed() : Batch.NO_WATERMARK;
+    int backlog = form == Batch.CODED_FORM ? in.atMost(Integer.MAX_VALUE) : 0;
     ListProgress held = form == Batch.CODED_FORM ? ListProgress.read(in, lastWord(in)) : null;
-    return new Preamble((int) form, id, settledBelow, stampMs, watermarkMs, held);
+    return new Preamble((int) form, id, settledBelow, stampMs, watermarkMs, backlog, held);
   }
 
   private static long lastWord(ByteSource in) {
@@ -46,7 +48,7 @@ record Preamble(
       out.signed(watermarkMs);
     }
     if (form == Batch.CODED_FORM) {
-      ListProgress.write(held, listId, out);
+      ListProgress.write(held, listId, out.unsigned(backlog));
     }
     return out;
   }
@@ -63,6 +65,7 @@ record Preamble(
         false,
         false,
         RetryInfo.NO_TOKEN,
-        watermarkMs);
+        watermarkMs,
+        backlog);
   }
 }

@@ -19,6 +19,8 @@ package dev.magpie.protocol;
  * @param watermarkMs no later batch of the session is expected to hold an event dated before this
  *     time; or {@link Batch#NO_WATERMARK}. It is only a hint, so tries of one batch may differ in
  *     it
+ * @param backlog how many further events its sender had when it wrote the batch: those that waited
+ *     behind it, and those that it had dropped since the batch before. Tries may differ in it too
  */
 public record RetryInfo(
     int digest,
@@ -29,7 +31,8 @@ public record RetryInfo(
     boolean withdrawal,
     boolean leavesNumber,
     String token,
-    long watermarkMs) {
+    long watermarkMs,
+    int backlog) {
   /** Stands for every sender of a cluster that is not secured. */
   public static final String NO_TOKEN = "";
 
@@ -38,6 +41,8 @@ public record RetryInfo(
   private static final int MAY_DIFFER = 4;
   private static final int WATERMARKED = 8;
   private static final int LEAVES_NUMBER = 16;
+  // From format 11 on.
+  private static final int BACKLOG = 32;
 
   /** {@code spanMs} is the time from the batch's earliest event to its latest. */
   RetryInfo allowedToDiffer(long spanMs) {
@@ -50,23 +55,51 @@ public record RetryInfo(
         withdrawal,
         leavesNumber,
         token,
-        watermarkMs);
+        watermarkMs,
+        backlog);
   }
 
   /** For asking whether these very events are saved. */
   public RetryInfo notAllowedToDiffer() {
     return new RetryInfo(
-        digest, false, madeMs, spreadMs, stamped, withdrawal, leavesNumber, token, watermarkMs);
+        digest,
+        false,
+        madeMs,
+        spreadMs,
+        stamped,
+        withdrawal,
+        leavesNumber,
+        token,
+        watermarkMs,
+        backlog);
   }
 
   RetryInfo withDigest(int other) {
     return new RetryInfo(
-        other, mayDiffer, madeMs, spreadMs, stamped, withdrawal, leavesNumber, token, watermarkMs);
+        other,
+        mayDiffer,
+        madeMs,
+        spreadMs,
+        stamped,
+        withdrawal,
+        leavesNumber,
+        token,
+        watermarkMs,
+        backlog);
   }
 
   public RetryInfo withToken(String name) {
     return new RetryInfo(
-        digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, leavesNumber, name, watermarkMs);
+        digest,
+        mayDiffer,
+        madeMs,
+        spreadMs,
+        stamped,
+        withdrawal,
+        leavesNumber,
+        name,
+        watermarkMs,
+        backlog);
   }
 
   public RetryInfo asWithdrawal() {
@@ -83,12 +116,36 @@ public record RetryInfo(
         true,
         leavingNumber,
         token,
-        Batch.NO_WATERMARK);
+        Batch.NO_WATERMARK,
+        0);
   }
 
   public RetryInfo withWatermark(long timeMs) {
     return new RetryInfo(
-        digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, leavesNumber, token, timeMs);
+        digest,
+        mayDiffer,
+        madeMs,
+        spreadMs,
+        stamped,
+        withdrawal,
+        leavesNumber,
+        token,
+        timeMs,
+        backlog);
+  }
+
+  RetryInfo withBacklog(int events) {
+    return new RetryInfo(
+        digest,
+        mayDiffer,
+        madeMs,
+        spreadMs,
+        stamped,
+        withdrawal,
+        leavesNumber,
+        token,
+        watermarkMs,
+        events);
   }
 
   /** Whether the whole batch, and not just one piece of it, has neither events nor a time. */
@@ -107,7 +164,8 @@ public record RetryInfo(
             | (withdrawal ? WITHDRAWAL : 0)
             | (leavesNumber ? LEAVES_NUMBER : 0)
             | (mayDiffer ? MAY_DIFFER : 0)
-            | (hasWatermark() ? WATERMARKED : 0));
+            | (hasWatermark() ? WATERMARKED : 0)
+            | (backlog > 0 ? BACKLOG : 0));
     out.fixed(digest).signed(madeMs - nearMs);
     if (mayDiffer) {
       out.unsigned(spreadMs);
@@ -115,6 +173,9 @@ public record RetryInfo(
     out.text(token);
     if (hasWatermark()) {
       out.signed(watermarkMs - nearMs);
+    }
+    if (backlog > 0) {
+      out.unsigned(backlog);
     }
   }
 
@@ -129,6 +190,7 @@ public record RetryInfo(
         (flags & WITHDRAWAL) != 0,
         (flags & LEAVES_NUMBER) != 0,
         in.text(),
-        (flags & WATERMARKED) != 0 ? nearMs + in.signed() : Batch.NO_WATERMARK);
+        (flags & WATERMARKED) != 0 ? nearMs + in.signed() : Batch.NO_WATERMARK,
+        (flags & BACKLOG) != 0 ? (int) in.unsigned() : 0);
   }
 }

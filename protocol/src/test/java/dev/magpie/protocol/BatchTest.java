@@ -228,7 +228,7 @@ class BatchTest {
     assertThat(retryInfo)
         .isEqualTo(
             new RetryInfo(
-                digestOf(events), false, 77, 0, true, false, false, "", Batch.NO_WATERMARK));
+                digestOf(events), false, 77, 0, true, false, false, "", Batch.NO_WATERMARK, 0));
     assertThat(retryInfo.digest()).as("logs hold it, so it must not change").isEqualTo(939998968);
   }
 

@@ -78,11 +78,11 @@ class SpecificationTest {
   @Test
   void aRefusalSaysWhereANumberIsTooLarge() throws IOException {
     byte[] payload = exampleAfter("five events");
-    int options = 31;
+    int options = 32;
     payload[options] = 9;
 
     assertThatThrownBy(() -> Batch.parse(payload))
-        .hasMessageEndingWith("ends at offset 31 is too large: 9, where at most 7 may be");
+        .hasMessageEndingWith("ends at offset 32 is too large: 9, where at most 7 may be");
   }
 
   @Test

@@ -128,6 +128,27 @@ class ClientListsIT {
 
   @ParameterizedTest
   @EnumSource
+  void eachBatchStatesTheEventsThatWaitBehindItOrWereDropped(Language language) throws Exception {
+    try (ClientProcess client =
+        new ClientProcess(ClientProcess.command(language, node.url(), "", 50, 0))) {
+      for (int i = 0; i < 300; i++) {
+        client.record("acct", "eu", i, false);
+      }
+      serve(this::save);
+      assertThat(client.flush().dropped()).isGreaterThan(100);
+      client.record("acct", "eu", 1, false);
+      client.flush();
+      client.record("acct", "eu", 2, false);
+      client.flush();
+
+      List<Batch> batches = node.received.stream().filter(batch -> batch.size() > 0).toList();
+      assertThat(batches.get(0).size() + batches.get(0).retryInfo().backlog()).isEqualTo(300);
+      assertThat(batches.get(batches.size() - 1).retryInfo().backlog()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void everyKindOfEventArrivesUnchangedAndInFewBytes(Language language) throws Exception {
     serve(this::save);
     try (ClientProcess client = new ClientProcess(language, node.url())) {

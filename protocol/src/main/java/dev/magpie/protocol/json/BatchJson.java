@@ -54,6 +54,7 @@ public final class BatchJson {
           "may_differ",
           "watermark_ms",
           "stamp_ms",
+          "backlog",
           "labels");
   static final int REQUIRED_BATCH_KEYS = 4;
   static final List<String> EVENT_KEYS =
@@ -83,6 +84,7 @@ public final class BatchJson {
     boolean mayDiffer;
     long watermarkMs = Batch.NO_WATERMARK;
     long stampMs = Batch.NO_STAMP;
+    long backlog;
 
     Fields(int jsonBytes) {
       events = new BatchBuilder(Math.min(Batch.MAX_BYTES, jsonBytes / 3));
@@ -97,7 +99,8 @@ public final class BatchJson {
     Parsed toBatch(boolean takesLabels) {
       Batch batch =
           Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
-              .withWatermark(watermarkMs);
+              .withWatermark(watermarkMs)
+              .withBacklog(backlog);
       Batch bare = Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
       return labels.finish(bare, events, takesLabels);
     }
@@ -195,6 +198,7 @@ public final class BatchJson {
         case "watermark_ms" -> batch.watermarkMs = number();
         case "stamp_ms" -> batch.stampMs = number();
         case "labels" -> batch.labels.describe(JsonLabels.BATCH, labels(keys), null);
+        case "backlog" -> batch.backlog = number();
         default -> readEvents();
       }
     }

@@ -108,6 +108,7 @@ public final class PlainBatchJson {
         case "watermark_ms" -> batch.watermarkMs = number();
         case "stamp_ms" -> batch.stampMs = number();
         case "labels" -> batch.labels.describe(JsonLabels.BATCH, labels(), null);
+        case "backlog" -> batch.backlog = number();
         case "" -> skipValue();
         default -> require(false);
       }

@@ -109,7 +109,7 @@ public final class HeldBatches {
     Announcement own = Announcement.of(piece, layout, context.currentWindow());
     if (own.id() != null && piece.size() > 0) {
       // Each group of the row counts its share of what is announced.
-      long events = own.events() * Announcement.groupsOf(own.source(), layout);
+      long events = own.events() * layout.groupsOf(own.source());
       watch(own.standingFor(events), 0, answer, answer);
     }
   }

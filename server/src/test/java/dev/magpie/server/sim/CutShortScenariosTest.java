@@ -1,6 +1,5 @@
 package dev.magpie.server.sim;
 
-import static com.google.common.base.Preconditions.checkState;
 import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +25,9 @@ import dev.magpie.server.ingest.credit.Claim;
 import dev.magpie.server.ingest.credit.Credit;
 import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.sim.Model.Published;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which results say that they closed without their events, and which do not. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -296,24 +296,22 @@ class CutShortScenariosTest {
     assertThat(results(5 * WINDOW_MS)).hasSize(5).noneMatch(WindowResult::cutShort);
   }
 
-  /** To the cluster it is a sender that has nothing to send. */
+  /** Until then, it is to the cluster a sender that has nothing to send. */
   @Test
-  void aSenderWithoutWatermarksThatIsLateByItselfMarksNothingAndItsEventsAreRedated() {
+  void aSenderWithoutWatermarksThatIsLateByItselfMarksOnlyTheWindowThatGetsItsLateEvents() {
     addSenders(1, false);
     fleet.senders.get(0).source.waitWhileHeldAt(world.hosts.get(0));
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(5000);
     fleet.senders.get(0).source.strandAt(world.hosts.get(2), WINDOW_MS);
 
-    assertThat(results(2 * WINDOW_MS))
-        .noneMatch(WindowResult::cutShort)
-        .anyMatch(result -> result.redatedEvents() > 40);
+    List<WindowResult> results = results(3 * WINDOW_MS);
+
+    assertThat(results).extracting(WindowResult::cutShort).containsExactly(false, true, false);
+    assertThat(results.get(1).redatedEvents()).isGreaterThan(40);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without watermarks it affirms each window, whatever came late for the last",
-      withExceptions = AssertionError.class)
   void aSenderWithoutWatermarksThatStaysLateMarksWindows() {
     Source late = new Source(world, "late", "s", 0);
     late.retryWithin(200);
@@ -323,14 +321,11 @@ class CutShortScenariosTest {
 
     List<WindowResult> results = results(2 * WINDOW_MS);
 
-    checkState(results.stream().filter(result -> result.redatedEvents() > 10).count() == 2);
+    assertThat(results).filteredOn(result -> result.redatedEvents() > 10).hasSize(2);
     assertThat(results).allMatch(WindowResult::cutShort);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A missing number counts only in a session with watermarks",
-      withExceptions = AssertionError.class)
   void aMissingBatchOfASenderWithoutWatermarksMarksItsWindow() {
     Source source = new Source(world, "api", "s", 0);
     source.retryWithin(200);
@@ -341,8 +336,58 @@ class CutShortScenariosTest {
 
     List<WindowResult> results = results(WINDOW_MS);
 
-    checkState(results.size() == 1 && results.get(0).events() < 90);
-    assertThat(results).allMatch(WindowResult::cutShort);
+    assertThat(results).singleElement().matches(one -> one.events() < 90 && one.cutShort());
+    assertNoneIsCutShort(2 * WINDOW_MS);
+  }
+
+  /** Most of its windows close while nothing comes from it. */
+  @Test
+  void aSenderWithoutWatermarksThatSendsEveryFourWindowsMarksThemAllUntilAMinuteAfterItsEnd() {
+    Source rare = new Source(world, "rare", "s", 0);
+    rare.retryWithin(200);
+    runUntilWindowEnd(5000);
+    for (int turn = 0; turn < 4; turn++) {
+      world.scheduler.after(
+          4 * WINDOW_MS * turn + 1,
+          () ->
+              rare.send(
+                  IntStream.range(0, 40)
+                      .mapToObj(s -> new Event(rare.clockMs() - 1000L * s, "m", "eu", 1))
+                      .toList()));
+    }
+
+    List<WindowResult> results = results(21 * WINDOW_MS);
+
+    assertThat(results.subList(0, 19)).allMatch(WindowResult::cutShort);
+    assertThat(results.subList(19, 21)).noneMatch(WindowResult::cutShort);
+  }
+
+  /** Its link takes one event a second, which is a fifth of one percent, however many it has. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "200, true"})
+  void aSmallSenderBehindASlowLinkMarksWindowsOnceItsBacklogIsOverOnePercent(
+      int eachSecond, boolean marks) {
+    IntStream.range(0, 4).forEach(i -> fleet.add(8, true));
+    Source small = new Source(world, "standby", "s", 0);
+    small.retryWithin(200);
+    small.sendWatermarks(0);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    Deque<Event> waiting = new ArrayDeque<>();
+    world.scheduler.every(
+        1000,
+        () -> {
+          waiting.addAll(Collections.nCopies(eachSecond, new Event(small.clockMs(), "m", "eu", 1)));
+          Event next = waiting.remove();
+          small.sendWatermarks(small.clockMs() - next.timeMs());
+          small.stateBacklog(waiting.size());
+          small.send(List.of(next));
+        });
+
+    List<WindowResult> results = results(2 * WINDOW_MS);
+
+    assertThat(results).extracting(WindowResult::cutShort).containsExactly(marks, marks);
+    assertThat(results).allMatch(one -> one.events() > 4000);
   }
 
   /** Until its events come, a false watermark looks like a true one. */
@@ -369,7 +414,7 @@ class CutShortScenariosTest {
   }
 
   @Test
-  void lateEventsFromBeforeANewClustersStartMarkNothing() {
+  void lateEventsFromBeforeANewClustersStartMarkOnlyTheWindowsOfWhichTheyAreOverOnePercent() {
     Source source = new Source(world, "late", "s", 0);
     source.waitWhileHeldAt(world.hosts.get(0));
     world.scheduler.every(
@@ -378,6 +423,20 @@ class CutShortScenariosTest {
           long lateMs = world.scheduler.chance(0.04) ? world.scheduler.between(1000, 40_000) : 0;
           source.send(List.of(new Event(source.clockMs() - lateMs, "m", "eu", 1)));
         });
+
+    assertThat(results(7 * WINDOW_MS))
+        .isNotEmpty()
+        .allMatch(one -> one.cutShort() == (100 * one.redatedEvents() > one.events()));
+  }
+
+  /** Its old events do not show that it began before the start, and may be backing off. */
+  @Test
+  void aNewClustersStartIsNoFaultForASenderWhoseFirstBatchIsOld() {
+    Source source = new Source(world, "late", "s", 0);
+    source.waitWhileHeldAt(world.hosts.get(0));
+    source.send(List.of(new Event(source.clockMs() - 40_000, "m", "eu", 1)));
+    world.scheduler.every(
+        10, () -> source.send(List.of(new Event(source.clockMs(), "m", "eu", 1))));
 
     assertNoneIsCutShort(7 * WINDOW_MS);
   }

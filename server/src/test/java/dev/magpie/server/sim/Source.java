@@ -58,6 +58,7 @@ final class Source {
   private long strandedUntilMs;
   private long nextDelayMs;
   private long dropsUntilMs;
+  private long backlog;
   private BooleanSupplier hasEnded = () -> false;
   private Runnable lastAgain = () -> {};
   private LongSupplier watermark = () -> Batch.NO_WATERMARK;
@@ -170,6 +171,11 @@ final class Source {
         });
   }
 
+  /** From now on its tries say that so many events wait behind them. */
+  void stateBacklog(long events) {
+    backlog = events;
+  }
+
   long clockMs() {
     return scheduler.timeOfDayMs() + clockErrorMs;
   }
@@ -275,7 +281,7 @@ final class Source {
             ? builder.toCoded(
                 batch.id(), settled, Batch.NO_STAMP, Batch.NO_WATERMARK, NameList.NONE, null)
             : builder.toBytes(batch.id(), settled);
-    return Batch.parse(bytes).withWatermark(batch.watermarkMs());
+    return Batch.parse(bytes).withWatermark(batch.watermarkMs()).withBacklog(backlog);
   }
 
   private void received(Sent batch, Receipt receipt, boolean wasSaved) {

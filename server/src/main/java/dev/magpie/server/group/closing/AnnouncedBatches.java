@@ -43,12 +43,6 @@ public final class AnnouncedBatches {
     public Announcement standingFor(long allEvents) {
       return new Announcement(source, id, firstWindow, lastWindow, allEvents);
     }
-
-    /** How many groups share a source's events. All of them hear of the whole batch. */
-    public static int groupsOf(String source, Layout layout) {
-      int rowStart = layout.rowStartOf(source);
-      return layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
-    }
   }
 
   /** What one node holds for one group. It replaces that node's last report. */

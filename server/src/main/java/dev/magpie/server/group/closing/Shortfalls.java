@@ -239,7 +239,7 @@ public final class Shortfalls {
           .forEach(told -> seen.merge(SenderRoster.OTHERS, (double) told.events(), Double::sum));
     }
     for (Announcement batch : announced.missingFrom(state.saved(), window, window)) {
-      double share = (double) batch.events() / Announcement.groupsOf(batch.source(), layout);
+      double share = (double) batch.events() / layout.groupsOf(batch.source());
       seen.merge(batch.source(), share, Double::sum);
     }
     seen.forEach((source, events) -> owed.merge(source, events, Math::max));

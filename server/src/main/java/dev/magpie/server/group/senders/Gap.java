@@ -5,8 +5,8 @@ import dev.magpie.protocol.ByteSource;
 
 /**
  * A range of one session's sequence numbers in which batches are missing, and the windows that
- * their events may belong to: from the watermark before them to the last event after them. All ends
- * are included.
+ * their events may belong to: from the watermark before them, or else the start of the batch before
+ * them, to the last event after them. All ends are included.
  *
  * @param first the first number that is still missing, or beyond {@code last} if none can come
  * @param resent whether the sender sends those events again before it settles their numbers

@@ -36,6 +36,15 @@ final class RosterEntry {
 
   long weight;
 
+  /**
+   * Its events that came too late for their windows, while the last window in which it sent any was
+   * the oldest open one, and when that window began. A minute of silence without faults clears
+   * them.
+   */
+  long lateEvents;
+
+  private long lateInMs;
+
   /** The windows that have closed since its last sign of life, and those of them without faults. */
   long silentMs;
 
@@ -64,6 +73,9 @@ final class RosterEntry {
       beganMs = Math.min(beganMs, endedMs);
       latestMs = Math.max(latestMs, endedMs);
       lagMs = nowMs - latestMs;
+      lateEvents = lateInMs == openMs ? lateEvents : 0;
+      lateEvents += batch.earliestMs() < openMs ? SenderProgress.eventsBefore(openMs, batch) : 0;
+      lateInMs = openMs;
       late |= Math.max(0, batch.earliestMs()) / 2 + endedMs / 2 < openMs;
     }
   }
@@ -93,6 +105,7 @@ final class RosterEntry {
     late = false;
     silentMs += layout.windowMs();
     calmMs += unhindered ? layout.windowMs() : 0;
+    lateEvents = calmMs > SenderRoster.BACK_OFF_MS ? 0 : lateEvents;
     if (watermarks) {
       doubtedUntilMs =
           Math.max(doubtedUntilMs, layout.endOf(below) + SenderRoster.BACK_OFF_MS - calmMs);
@@ -103,6 +116,7 @@ final class RosterEntry {
     out.unsigned((watermarks ? 1 : 0) | (punctual ? 2 : 0)).unsigned(heardMs);
     out.signed(heardMs - firstHeardMs).signed(heardMs - beganMs).signed(heardMs - latestMs);
     out.unsigned(doubtedUntilMs).unsigned(recentEvents()).unsigned(silentMs).unsigned(calmMs);
+    out.unsigned(lateEvents).signed(heardMs - lateInMs);
   }
 
   static RosterEntry readFrom(ByteSource in) {
@@ -118,6 +132,8 @@ final class RosterEntry {
     entry.weight = in.unsigned();
     entry.silentMs = in.unsigned();
     entry.calmMs = in.unsigned();
+    entry.lateEvents = in.unsigned();
+    entry.lateInMs = entry.heardMs - in.signed();
     return entry;
   }
 }

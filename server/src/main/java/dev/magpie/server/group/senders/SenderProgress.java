@@ -17,11 +17,11 @@ import java.util.stream.Stream;
  *
  * <p>A session is <i>done</i> with a window once its watermark has passed the end and no earlier
  * batch can still come. It has <i>affirmed</i> the window once its watermark has passed the end and
- * no {@link Gap} touches it.
+ * no {@link Gap} touches it. Without watermarks, only a gap leaves a window unaffirmed here.
  */
 final class SenderProgress {
   /** This object, and its part of a checkpoint. Each gap is charged on top. */
-  static final int BYTES = 88 + 63;
+  static final int BYTES = 96 + 64;
 
   private static final long NO_MARK = -1;
   private static final int UNKNOWN = -1;
@@ -41,7 +41,11 @@ final class SenderProgress {
   // Events that were older than an earlier watermark, and the last such watermark's window.
   private int undercutEvents;
   private long undercutWindow;
+  // Without watermarks, the window in which the highest batch with events began.
+  private long beganWindow = Gap.PAST;
   private int events;
+  // The most events that it has had since the last seal, counting the backlogs that it stated.
+  private int statedEvents;
   private int eventsLastWindow = UNKNOWN;
   private int eventsWindowBefore;
   private int redatedEvents;
@@ -92,14 +96,15 @@ final class SenderProgress {
   /** How many of its recent events nothing vouches for in this window. */
   long unaffirmedIn(long window, long leastWeight, Layout layout) {
     boolean affirmed =
-        hasMarked(layout.endOf(window)) && gaps.stream().noneMatch(gap -> gap.touches(window));
+        (!sendsWatermarks() || hasMarked(layout.endOf(window)))
+            && gaps.stream().noneMatch(gap -> gap.touches(window));
     long undercut = window <= undercutWindow ? undercutEvents : 0;
     return affirmed ? undercut : Math.max(Math.max(undercut, leastWeight), weight());
   }
 
   /** Its events in its largest recent window. Even an idle session may have begun to have some. */
   long weight() {
-    return Math.max(Math.max(1, usualEvents()), eventsWindowBefore);
+    return Math.max(Math.max(1, usualEvents()), Math.max(eventsWindowBefore, statedEvents));
   }
 
   /** About how many events it sends in a window. */
@@ -149,12 +154,17 @@ final class SenderProgress {
     heardWindow = open.newest() - 1;
     redatedEvents = plus(redatedEvents, redatedOf(batch, open, layout));
     events = plus(events, batch.size());
+    if (batch.retryInfo().backlog() > 0) {
+      int share = batch.retryInfo().backlog() / layout.groupsOf(batch.id().source());
+      statedEvents = Math.max(statedEvents, plus(events, share));
+    }
     // The events of a withdrawn batch come again behind watermarks that could not allow for them.
     if (sequence >= next
         && sendsWatermarks()
         && batch.earliestMs() < markMs
         && gaps.stream().noneMatch(gap -> gap.resent() && gap.lastWindow() >= open.oldest())) {
-      undercutEvents = plus(undercutWindow < open.oldest() ? 0 : undercutEvents, undercutBy(batch));
+      undercutEvents =
+          plus(undercutWindow < open.oldest() ? 0 : undercutEvents, eventsBefore(markMs, batch));
       undercutWindow = Math.max(open.oldest(), Math.min(layout.windowOf(markMs), open.newest()));
     }
     // The sequences of a timed session are times, so it has no way to show that one is missing.
@@ -162,6 +172,9 @@ final class SenderProgress {
       gaps = List.of();
     } else if (sequence > next || !gaps.isEmpty() || batch.retryInfo().withdrawal()) {
       gaps = stillMissing(gapsAfter(batch, layout), batch, session);
+    }
+    if (sequence >= next && batch.size() > 0) {
+      beganWindow = Math.max(Gap.PAST, Math.min(layout.windowOf(batch.earliestMs()), heardWindow));
     }
     next = Math.max(next, sequence + 1);
     if (batch.retryInfo().hasWatermark()) {
@@ -180,14 +193,14 @@ final class SenderProgress {
     return first && last ? 0 : first || last ? 1 : batch.size();
   }
 
-  /** How many of its events are older than the watermark. A replay has only the batch's head. */
-  private int undercutBy(BatchHead head) {
-    if (head.latestMs() < markMs || !(head instanceof Batch batch)) {
-      return head.latestMs() < markMs ? head.size() : 1;
+  /** Of a batch that begins before this time. A replay has only the batch's head. */
+  static int eventsBefore(long timeMs, BatchHead head) {
+    if (head.latestMs() < timeMs || !(head instanceof Batch batch)) {
+      return head.latestMs() < timeMs ? head.size() : 1;
     }
     int count = 0;
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      count += event.timeMs() < markMs ? 1 : 0;
+      count += event.timeMs() < timeMs ? 1 : 0;
     }
     return count;
   }
@@ -203,7 +216,7 @@ final class SenderProgress {
     long since = layout.windowOf(Math.max(0, batch.retryInfo().watermarkMs()));
     List<Gap> known = new ArrayList<>(gaps);
     if (sequence >= next) {
-      long from = layout.windowOf(markMs);
+      long from = sendsWatermarks() ? layout.windowOf(markMs) : beganWindow;
       known.add(new Gap(next, sequence, from, Math.max(from, until), false, false));
     }
     List<Gap> after = new ArrayList<>();
@@ -305,6 +318,8 @@ final class SenderProgress {
                   .map(gap -> gap.lastWindow() > window ? gap : gap.withWindows(Gap.PAST, Gap.PAST))
                   .toList());
     }
+    // What it dropped may be of the next window too.
+    statedEvents = gaps.stream().anyMatch(gap -> gap.lastWindow() > window) ? statedEvents : 0;
     undercutEvents = undercutWindow > window ? undercutEvents : 0;
     boolean keptUp =
         hasMarked(layout.startOf(window))
@@ -374,15 +389,19 @@ final class SenderProgress {
 
   /** Whether format 11 has more to say of it. */
   boolean hasDetails() {
-    return !gaps.isEmpty() || undercutEvents > 0;
+    return !gaps.isEmpty() || undercutEvents > 0 || statedEvents > 0;
   }
 
   void writeDetailsTo(ByteSink out) {
-    out.unsigned(undercutEvents).signed(undercutWindow).unsigned(gaps.size());
+    out.unsigned(statedEvents)
+        .unsigned(undercutEvents)
+        .signed(undercutWindow)
+        .unsigned(gaps.size());
     gaps.forEach(gap -> gap.writeTo(out));
   }
 
   void readDetailsFrom(ByteSource in) {
+    statedEvents = (int) in.unsigned();
     undercutEvents = (int) in.unsigned();
     undercutWindow = in.signed();
     gaps = Stream.generate(() -> Gap.readFrom(in)).limit(in.count()).toList();

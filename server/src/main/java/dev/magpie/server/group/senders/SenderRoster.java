@@ -10,13 +10,13 @@ import dev.magpie.server.group.entry.Checkpoint;
 import dev.magpie.server.group.retry.Sessions;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /**
  * The senders of a group for which no watermark vouches. A sender without watermarks is unaffirmed
- * for a minute after each fault, since it may be backing off. A session that a window has closed
- * without is unaffirmed until its watermark is back, or it has been silent for a minute without
- * faults. All times are the cluster's. Not thread-safe.
+ * for a minute after each fault, since it may be backing off, and otherwise for as many events as
+ * it has just brought too late. A session that a window has closed without is unaffirmed until its
+ * watermark is back, or it has been silent for a minute without faults. All times are the
+ * cluster's. Not thread-safe.
  */
 public final class SenderRoster {
   /** OpenTelemetry's collector pauses for up to 45 s. */
@@ -192,14 +192,16 @@ public final class SenderRoster {
     return entries.values().stream().anyMatch(one -> one.affirms(layout.startOf(window)));
   }
 
-  /** Gives each with its recent events. A session's own {@link SenderProgress} may know better. */
-  void forEachUnaffirmed(long window, BiConsumer<Sessions.Key, Long> action) {
+  /**
+   * The events of each that nothing vouches for. Its own {@link SenderProgress} may know better.
+   */
+  Map<Sessions.Key, Long> unaffirmed(long window) {
+    Map<Sessions.Key, Long> events = new HashMap<>();
     entries.forEach(
-        (key, entry) -> {
-          if (!entry.affirms(layout.startOf(window))) {
-            action.accept(key, entry.recentEvents());
-          }
-        });
+        (key, one) ->
+            events.put(
+                key, one.affirms(layout.startOf(window)) ? one.lateEvents : one.recentEvents()));
+    return events;
   }
 
   long weightOf(Sessions.Key key) {

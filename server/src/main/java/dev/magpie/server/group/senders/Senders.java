@@ -75,19 +75,18 @@ public final class Senders {
   /** By source, the recent events of the senders that have not affirmed an open window. */
   public Map<String, Long> unaffirmed(long window) {
     Map<String, Long> bySource = new HashMap<>();
-    forEachWithWatermarks(
-        (key, progress) ->
+    Map<Sessions.Key, Long> onRoster = roster.unaffirmed(window);
+    sessions.forEach(
+        (key, session) -> {
+          if (session.progress != null) {
+            long events = session.progress.unaffirmedIn(window, roster.weightOf(key), layout);
+            Long doubted = onRoster.remove(key);
+            boolean knowsBetter = doubted == null || session.progress.sendsWatermarks();
             bySource.merge(
-                key.source(),
-                progress.unaffirmedIn(window, roster.weightOf(key), layout),
-                Long::sum));
-    roster.forEachUnaffirmed(
-        window,
-        (key, weight) -> {
-          if (!isLiveAnd(key, (progress, session) -> progress.sendsWatermarks())) {
-            bySource.merge(key.source(), weight, Long::sum);
+                key.source(), knowsBetter ? events : Math.max(events, doubted), Long::sum);
           }
         });
+    onRoster.forEach((key, events) -> bySource.merge(key.source(), events, Long::sum));
     bySource.values().removeIf(events -> events == 0);
     return bySource;
   }

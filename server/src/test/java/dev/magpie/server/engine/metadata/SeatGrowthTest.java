@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two voters are added to a stopped cluster. By their ids, they would come before the others. */
@@ -265,22 +266,25 @@ class SeatGrowthTest {
    * from a copy of its disk.
    */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFirstVoterThatIsResumedWithItsMemoryCommitsNothing(boolean membersRun) throws Exception {
+  @CsvSource({"false, m n", "true, m n", "false, n", "true, n"})
+  void aFirstVoterThatIsResumedWithItsMemoryCommitsNothing(boolean membersRun, String names)
+      throws Exception {
+    String[] members = names.split(" ", -1);
     AtomicBoolean frozen = new AtomicBoolean();
     cluster = new VoterCluster(dir, 1);
     cluster.startFreezing("v0", frozen::get).join();
-    join("m", "n");
+    join(members);
     cluster.write("v0", 5);
     cluster.awaitNoted("v0", "v0");
-    cluster.stop("m", "n");
+    cluster.stop(members);
     frozen.set(true);
     Path disk = cluster.backUp("v0");
 
     try (VoterCluster.Node resumed = cluster.disown("v0")) {
       Rig.copy(disk, cluster.dataDir("v0"));
       grow(THREE, "v0");
-      startListing(THREE, "a", "b", "v0", "m", "n");
+      startListing(THREE, "a", "b", "v0");
+      startListing(THREE, members);
       cluster.write("a", 5);
       if (!membersRun) {
         cluster.stopAll();
@@ -319,12 +323,17 @@ class SeatGrowthTest {
   }
 
   @Test
-  void aSingleVoterGoesOnWithoutItsOnlyOtherMember() throws Exception {
+  void aSingleVoterWaitsForItsOnlyOtherMemberAndThenGoesOn() throws Exception {
     cluster = new VoterCluster(dir, 1).found();
     join("n");
     cluster.stop("n");
 
+    cluster.tryToWrite(cluster.node("v0"));
+    await("it waits", () -> cluster.node("v0").waitingFor().contains(UNCONFIRMED));
+
+    join("n");
     cluster.write("v0", 5);
+    cluster.assertNothingLost("v0");
   }
 
   @Test

@@ -108,6 +108,43 @@ class SenderProgressTest {
   }
 
   @Test
+  void aBacklogAddsToTheWeightOfASessionThatIsBehindAndOfNoOther() {
+    group.save(group.batchOf(0, 0, 100).withWatermark(group.timeOf(100)).withBacklog(5000), 9000);
+    group.reload(Version.FORMAT);
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 5010L));
+    group.seal();
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 5010L));
+
+    group.send(1, 0, 10_000);
+    assertThat(group.unaffirmed()).isEmpty();
+    group.seal();
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 1000L));
+  }
+
+  @Test
+  void withoutWatermarksAGapTouchesTheWindowsOfTheBatchesAroundIt() {
+    group.save(group.batchOf(0, 11_000, 12_000), 12_000);
+    group.save(group.batchOf(2, 21_000, 22_000), 22_000);
+    group.reload(Version.FORMAT);
+    assertThat(unaffirmedOf(4)).containsExactly(false, true, true, false);
+
+    group.save(group.batchOf(1, 12_000, 21_000), 23_000);
+    assertThat(unaffirmedOf(4)).containsOnly(false);
+  }
+
+  @Test
+  void withoutWatermarksAsManyEventsAreUnaffirmedAsHaveJustComeLate() {
+    group.save(group.batchOf(0, -3000, 1000), 1000);
+    group.reload(Version.FORMAT);
+    group.save(group.batchOf(1, 1000, 9000), 9000);
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 300L));
+
+    group.seal();
+    group.save(group.batchOf(2, 0, 1000), 1000);
+    assertThat(group.unaffirmed()).isEmpty();
+  }
+
+  @Test
   void oneStragglerCountsAsOneEvent() {
     group.send(0, 0, 5000);
     List<Event> events = new ArrayList<>(group.eventsOf(5000, 10_000));

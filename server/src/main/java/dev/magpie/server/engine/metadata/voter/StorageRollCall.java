@@ -138,15 +138,13 @@ final class StorageRollCall {
   /**
    * Whether a request that came at this time may become a transaction. That takes the answer to a
    * later question, since a snapshot holds all earlier ones. Blocks.
-   *
-   * <p>A cluster of two machines is not asked, or it would stop whenever the other is away.
    */
   boolean confirmsSince(long requestMs, Supplier<List<Member>> members) {
     if (requestMs < askedMs) {
       return true;
     }
     List<Member> storing = otherStorageNodes(members.get());
-    if (storing.stream().map(Member::machine).distinct().count() < 2) {
+    if (storing.isEmpty()) {
       return true;
     }
     long nowMs = Time.currentElapsedTime();
