@@ -329,7 +329,9 @@ class CutShortScenariosTest {
   void aMissingBatchOfASenderWithoutWatermarksMarksItsWindow() {
     Source source = new Source(world, "api", "s", 0);
     source.retryWithin(200);
-    world.scheduler.every(500, () -> source.send(5, 20));
+    for (long ms = 0; ms < 6 * WINDOW_MS; ms += 500) {
+      world.scheduler.after(ms, () -> source.send(5, 20));
+    }
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(5000);
     source.dropFor(2000);
