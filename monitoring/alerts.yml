@@ -354,6 +354,27 @@ groups:
           summary: "The merchant {{ $labels.name }} has tripled its requests."
           runbook: docs/reference/alerts.md#magpiemerchantsurged
 
+      - alert: MagpieLabelFailing
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="label_failing"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests with {{ $labels.name }} fail."
+          runbook: docs/reference/alerts.md#magpielabelfailing
+
+      - alert: MagpieLabelSlow
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="label_slow"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests with {{ $labels.name }} are slow."
+          runbook: docs/reference/alerts.md#magpielabelslow
+
+      - alert: MagpieLabelSurged
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="label_surged"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests with {{ $labels.name }} have tripled."
+          runbook: docs/reference/alerts.md#magpielabelsurged
+
       - alert: MagpieSourceSuspect
         expr: max by (cluster, kind, source) (magpie_suspect_times_lower{source!=""})
         for: 20s
@@ -369,3 +390,34 @@ groups:
         annotations:
           summary: "The merchant {{ $labels.merchant }} has far more than its share of {{ $labels.kind }} requests."
           runbook: docs/reference/alerts.md#magpiemerchantsuspect
+
+  # A burn rate is the share of bad events, divided by the share that an objective allows: see docs/guide/objectives.md.
+  # Each node counts the whole cluster's events, so their figures are not added up.
+  - name: magpie-objectives
+    rules:
+      - record: slo:burn_rate:5m
+        expr: max by (cluster, name) (rate(magpie_slo_bad_events_total[5m]) / (rate(magpie_slo_events_total[5m]) > 0) / (1 - magpie_slo_target_ratio))
+      - record: slo:burn_rate:30m
+        expr: max by (cluster, name) (rate(magpie_slo_bad_events_total[30m]) / (rate(magpie_slo_events_total[30m]) > 0) / (1 - magpie_slo_target_ratio))
+      - record: slo:burn_rate:1h
+        expr: max by (cluster, name) (rate(magpie_slo_bad_events_total[1h]) / (rate(magpie_slo_events_total[1h]) > 0) / (1 - magpie_slo_target_ratio))
+      - record: slo:burn_rate:6h
+        expr: max by (cluster, name) (rate(magpie_slo_bad_events_total[6h]) / (rate(magpie_slo_events_total[6h]) > 0) / (1 - magpie_slo_target_ratio))
+      - record: slo:burn_rate:3d
+        expr: max by (cluster, name) (rate(magpie_slo_bad_events_total[3d]) / (rate(magpie_slo_events_total[3d]) > 0) / (1 - magpie_slo_target_ratio))
+
+      # The long range shows that much is spent, and the short one that it goes on.
+      - alert: MagpieBudgetBurningFast
+        expr: (slo:burn_rate:1h > 14.4 and slo:burn_rate:5m > 14.4) or (slo:burn_rate:6h > 6 and slo:burn_rate:30m > 6)
+        labels: {severity: critical}
+        annotations:
+          summary: "The objective {{ $labels.name }} would spend a month's budget within five days."
+          runbook: docs/reference/alerts.md#magpiebudgetburningfast
+
+      - alert: MagpieBudgetBurningSlowly
+        expr: slo:burn_rate:3d > 1 and slo:burn_rate:6h > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The objective {{ $labels.name }} will be missed at this rate."
+          runbook: docs/reference/alerts.md#magpiebudgetburningslowly

@@ -507,3 +507,80 @@ tests:
           - exp_labels: {cluster: main, kind: failed, merchant: m400, severity: warning}
             exp_annotations: {summary: "The merchant m400 has far more than its share of failed requests.", runbook: "docs/reference/alerts.md#magpiemerchantsuspect"}
       - {alertname: MagpieMerchantSuspect, eval_time: 3m}
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_change_age_seconds{cluster="main",kind="label_failing",name="version=v42"}', values: 10 70 130 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",kind="label_slow",name="version=v42"}', values: 10 70 130 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",kind="label_surged",name="version=v42"}', values: 10 70 130 stale}
+    alert_rule_test:
+      - {alertname: MagpieLabelFailing, eval_time: 0m}
+      - alertname: MagpieLabelFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: version=v42, severity: warning}
+            exp_annotations: {summary: "Requests with version=v42 fail.", runbook: "docs/reference/alerts.md#magpielabelfailing"}
+      - {alertname: MagpieLabelFailing, eval_time: 3m}
+      - {alertname: MagpieLabelSlow, eval_time: 0m}
+      - alertname: MagpieLabelSlow
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: version=v42, severity: warning}
+            exp_annotations: {summary: "Requests with version=v42 are slow.", runbook: "docs/reference/alerts.md#magpielabelslow"}
+      - {alertname: MagpieLabelSlow, eval_time: 3m}
+      - {alertname: MagpieLabelSurged, eval_time: 0m}
+      - alertname: MagpieLabelSurged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: version=v42, severity: warning}
+            exp_annotations: {summary: "Requests with version=v42 have tripled.", runbook: "docs/reference/alerts.md#magpielabelsurged"}
+      - {alertname: MagpieLabelSurged, eval_time: 3m}
+  # After six good hours, a tenth of "outage" is bad for 20 minutes, and 0.8% of "leak" from then on.
+  # Two nodes count "fine", which burns at 4, and one of them restarts. "idle" has no events.
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n1",name="outage"}', values: 0+1000x720}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n1",name="outage"}', values: 0x360 100+100x19 2000x339}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n1",name="outage"}', values: 0.999x720}
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n1",name="leak"}', values: 0+1000x720}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n1",name="leak"}', values: 0x360 8+8x359}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n1",name="leak"}', values: 0.999x720}
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n1",name="fine"}', values: 0+1000x720}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n1",name="fine"}', values: 0+4x720}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n1",name="fine"}', values: 0.999x720}
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n2",name="fine"}', values: 0+1000x300 0+1000x419}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n2",name="fine"}', values: 0+4x300 0+4x419}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n2",name="fine"}', values: 0.999x720}
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n1",name="idle"}', values: 0x720}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n1",name="idle"}', values: 0x720}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n1",name="idle"}', values: 0.999x720}
+    alert_rule_test:
+      - {alertname: MagpieBudgetBurningFast, eval_time: 365m}
+      - alertname: MagpieBudgetBurningFast
+        eval_time: 372m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: outage, severity: critical}
+            exp_annotations: {summary: "The objective outage would spend a month's budget within five days.", runbook: "docs/reference/alerts.md#magpiebudgetburningfast"}
+      - {alertname: MagpieBudgetBurningFast, eval_time: 420m}
+      - {alertname: MagpieBudgetBurningFast, eval_time: 600m}
+      - alertname: MagpieBudgetBurningFast
+        eval_time: 660m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: leak, severity: critical}
+            exp_annotations: {summary: "The objective leak would spend a month's budget within five days.", runbook: "docs/reference/alerts.md#magpiebudgetburningfast"}
+  # "drip" burns at 2, and "fine" at a half.
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n1",name="drip"}', values: 0+2000x90}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n1",name="drip"}', values: 0+4x90}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n1",name="drip"}', values: 0.999x90}
+      - {series: 'magpie_slo_events_total{cluster="main",instance="n1",name="fine"}', values: 0+2000x90}
+      - {series: 'magpie_slo_bad_events_total{cluster="main",instance="n1",name="fine"}', values: 0+1x90}
+      - {series: 'magpie_slo_target_ratio{cluster="main",instance="n1",name="fine"}', values: 0.999x90}
+    alert_rule_test:
+      - {alertname: MagpieBudgetBurningSlowly, eval_time: 30m}
+      - alertname: MagpieBudgetBurningSlowly
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: drip, severity: warning}
+            exp_annotations: {summary: "The objective drip will be missed at this rate.", runbook: "docs/reference/alerts.md#magpiebudgetburningslowly"}
+      - {alertname: MagpieBudgetBurningFast, eval_time: 90m}

@@ -1,16 +1,33 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One way in which the traffic provably differs from its baseline.
  *
- * @param name of the merchant or the region, or {@link #SOURCES}
+ * @param name of the merchant or the region, or {@link #SOURCES}. A label's reads {@code
+ *     endpoint=/refunds}, and that of a view's row {@code network=visa,status=402}
  * @param since the first window that showed it
  * @param usual the baseline's figure: requests in a window, or else what the kind says
  * @param now the same figure now. Of two bounds it is the one that lies nearer to {@code usual}
+ * @param window only a label's change has this and the rest: the window of its figures
+ * @param q the percentile that the figures of {@link #LABEL_SLOW} are
+ * @param events at least so many of that window's events have the label
+ * @param amounts of those events
  */
-public record Change(String kind, String name, long since, double usual, double now) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Change(
+    String kind,
+    String name,
+    long since,
+    double usual,
+    double now,
+    @Nullable Long window,
+    @Nullable Double q,
+    @Nullable Long events,
+    @Nullable List<Amounts> amounts) {
   public static final String MERCHANT_SURGED = "merchant_surged";
   public static final String MERCHANT_VANISHED = "merchant_vanished";
 
@@ -25,6 +42,14 @@ public record Change(String kind, String name, long since, double usual, double 
   /** Its figures are the sources that report. */
   public static final String SOURCES_SILENT = "sources_silent";
 
+  /** Its figures are the median or the p99, in microseconds. */
+  public static final String LABEL_SLOW = "label_slow";
+
+  /** Its figures are the share of requests that failed, from 0 to 1. */
+  public static final String LABEL_FAILING = "label_failing";
+
+  public static final String LABEL_SURGED = "label_surged";
+
   /** In the order in which changes are listed. */
   public static final List<String> KINDS =
       List.of(
@@ -33,8 +58,16 @@ public record Change(String kind, String name, long since, double usual, double 
           REGION_SLOW,
           SOURCES_SILENT,
           MERCHANT_VANISHED,
-          MERCHANT_SURGED);
+          MERCHANT_SURGED,
+          LABEL_FAILING,
+          LABEL_SLOW,
+          LABEL_SURGED);
 
   /** The name of a change that speaks of all sources together. */
   public static final String SOURCES = "sources";
+
+  /** One that is not a label's. */
+  public Change(String kind, String name, long since, double usual, double now) {
+    this(kind, name, since, usual, now, null, null, null, null);
+  }
 }

@@ -1,6 +1,8 @@
 package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,17 @@ public record Rollup(
 
   /** Both ends are included. */
   public record Windows(long from, long to) {
+    /** The same windows in order, with runs that touch or overlap as one. */
+    public static List<Windows> joined(List<Windows> runs) {
+      List<Windows> joined = new ArrayList<>();
+      for (Windows run : runs.stream().sorted(Comparator.comparingLong(Windows::from)).toList()) {
+        boolean touches = !joined.isEmpty() && joined.get(joined.size() - 1).to + 1 >= run.from;
+        Windows first = touches ? joined.remove(joined.size() - 1) : run;
+        joined.add(new Windows(first.from, Math.max(first.to, run.to)));
+      }
+      return List.copyOf(joined);
+    }
+
     public boolean contains(long window) {
       return from <= window && window <= to;
     }

@@ -1,11 +1,13 @@
 package dev.magpie.cli.read;
 
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.EventFilter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The filters of a query or a replay. */
+/** The filters of a query, a breakdown or a replay. */
 final class FilterOptions {
   @Option(names = "--region", paramLabel = "NAME", description = "Only this region's requests.")
   private @Nullable String region;
@@ -15,6 +17,13 @@ final class FilterOptions {
 
   @Option(names = "--source", paramLabel = "NAME", description = "Only this source's.")
   private @Nullable String source;
+
+  @Option(
+      names = "--where",
+      paramLabel = "KEY=VALUE",
+      description =
+          "Only those with this label. Repeat it for further keys, or further values of one.")
+  private List<String> where = List.of();
 
   @Option(
       names = "--failed",
@@ -37,6 +46,12 @@ final class FilterOptions {
   EventFilter filter() {
     Long leastUs = minLatency == null ? null : Durations.parseUs(minLatency);
     return new EventFilter(
-        region, merchant, source, failed, leastUs, EventFilter.isDatedByEvent(dated));
+        region,
+        merchant,
+        source,
+        failed,
+        leastUs,
+        EventFilter.isDatedByEvent(dated),
+        Conditions.parse(where));
   }
 }

@@ -4,6 +4,7 @@ import static dev.magpie.cli.terminal.TextTable.number;
 
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.Amounts;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.WindowResult;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /** The changes and the suspects of a run of results, as a person reads them. */
 final class FindingsView {
@@ -49,7 +51,10 @@ final class FindingsView {
       String lasted = Durations.roughly((result.window() - change.since() + 1) * windowMs);
       byTitle
           .computeIfAbsent(change.kind().replace('_', ' '), title -> new ArrayList<>())
-          .add(new Line(change.name(), evidenceOf(change, windowMs) + ", for " + lasted));
+          .add(
+              new Line(
+                  change.name(),
+                  evidenceOf(change, windowMs) + ", for " + lasted + touched(change)));
     }
     for (Seen seen : suspects.values()) {
       byTitle
@@ -73,6 +78,17 @@ final class FindingsView {
     return byTitle.isEmpty() ? "" : "\n" + table;
   }
 
+  /** The amount of one window's requests, or of those that failed if that is the finding. */
+  private static String touched(Change change) {
+    List<Amounts> amounts = change.amounts();
+    boolean failing = change.kind().equals(Change.LABEL_FAILING);
+    return amounts == null || amounts.isEmpty()
+        ? ""
+        : ", "
+            + BreakdownView.amounts(amounts, failing ? Amounts::failedSum : Amounts::sum)
+            + " a window";
+  }
+
   private static String titleOf(Suspect suspect) {
     return (suspect.kind().equals(Suspect.SLOW) ? "slow " : "failing ")
         + (suspect.source() != null ? "source" : "merchant");
@@ -91,6 +107,8 @@ final class FindingsView {
     String now = figure(change, change.now(), windowMs);
     return switch (change.kind()) {
       case Change.REGION_SLOW -> "p99 " + usual + " -> " + now;
+      case Change.LABEL_SLOW ->
+          (Objects.equals(change.q(), 0.5) ? "median " : "p99 ") + usual + " -> " + now;
       case Change.MERCHANT_SURGED -> "<=" + usual + " -> " + now;
       case Change.MERCHANT_VANISHED -> usual + " -> <=" + now;
       default -> usual + " -> " + now;
@@ -99,8 +117,9 @@ final class FindingsView {
 
   private static String figure(Change change, double value, long windowMs) {
     return switch (change.kind()) {
-      case Change.REGION_FAILING -> ResultView.percent(value);
-      case Change.REGION_SLOW -> String.format(Locale.ROOT, "%,.1fms", value / 1000);
+      case Change.REGION_FAILING, Change.LABEL_FAILING -> ResultView.percent(value);
+      case Change.REGION_SLOW, Change.LABEL_SLOW ->
+          String.format(Locale.ROOT, "%,.1fms", value / 1000);
       case Change.SOURCES_SILENT -> number(Math.round(value));
       default -> number((long) Math.ceil(value * 1000 / windowMs)) + "/s";
     };

@@ -6,6 +6,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Slo;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.result.publish.SummaryWriter;
@@ -42,6 +43,20 @@ final class RangeOptions {
       throw new IllegalArgumentException("give --from or --last, not both");
     }
     WindowOptions.parse(from, to);
+  }
+
+  /** For a URL's query about an objective, which without a range is about its own period. */
+  String ofObjective(ClusterApi cluster, String name) throws IOException, InterruptedException {
+    if (from == null && to == null && last == null) {
+      return "complete_only=" + completeOnly;
+    }
+    long periodMs =
+        cluster.read(NodeApi::slos).slos().stream()
+            .filter(slo -> slo.name().equals(name))
+            .mapToLong(Slo.Listed::periodMs)
+            .findAny()
+            .orElse(HOUR_MS);
+    return ofSummaries(cluster, Durations.format(periodMs));
   }
 
   void setMonth(YearMonth month) {

@@ -4,6 +4,7 @@ import static dev.magpie.cli.terminal.TextTable.number;
 
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.Claims;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.MerchantHistory;
@@ -11,7 +12,6 @@ import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -109,7 +109,7 @@ final class RollupView {
     for (WindowResult.Percentile one : percentiles) {
       table.add(
           region,
-          "p" + BigDecimal.valueOf(one.q()).movePointRight(2).toPlainString() + " ms",
+          BreakdownAnswer.nameOf(one) + " ms",
           ResultView.millis(one.lowerUs()) + ".." + ResultView.millis(one.upperUs()));
     }
     if (under != null) {
@@ -155,7 +155,7 @@ final class RollupView {
         + table;
   }
 
-  private static String late(long events, boolean exact) {
+  static String late(long events, boolean exact) {
     return events == 0
         ? ""
         : (exact ? "" : "at least ")
@@ -167,7 +167,7 @@ final class RollupView {
     return run.describe() + (run.whole() ? "" : " (" + ResultView.runs(run.shards()) + ")");
   }
 
-  private static String heading(long from, long to, long startMs, long endMs, Lacks lacks) {
+  static String heading(long from, long to, long startMs, long endMs, Lacks lacks) {
     StringBuilder text = new StringBuilder("windows " + from + " to " + to + ", ");
     text.append(Instant.ofEpochMilli(startMs)).append(" to ").append(Instant.ofEpochMilli(endMs));
     text.append(", ")

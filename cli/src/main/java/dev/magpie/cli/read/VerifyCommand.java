@@ -14,6 +14,10 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.verify.ReplayVerifier;
 import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
+import dev.magpie.protocol.Conditions;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
@@ -41,7 +45,8 @@ import picocli.CommandLine.Spec;
     },
     footer = {
       "  magpie verify --follow",
-      "  magpie verify --from 179900000 --to 179900359 --rollup"
+      "  magpie verify --from 179900000 --to 179900359 --rollup",
+      "  magpie verify --from -1m --by endpoint,version"
     })
 @SuppressWarnings("NullAway.Init")
 public final class VerifyCommand implements Callable<Integer> {
@@ -84,6 +89,19 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Checks the range's rollup, in place of each result. Needs 4 bytes an event.")
   private boolean rollup;
 
+  @Option(
+      names = "--by",
+      paramLabel = "KEY",
+      split = ",",
+      description = "Checks the range's breakdown by these keys, from a view and from the events.")
+  private List<String> by = List.of();
+
+  @Option(
+      names = "--where",
+      paramLabel = "KEY=VALUE",
+      description = "A condition of that breakdown.")
+  private List<String> where = List.of();
+
   private long checked;
   private long partial;
   private long wrong;
@@ -96,13 +114,20 @@ public final class VerifyCommand implements Callable<Integer> {
     if (rollup && follow) {
       throw new IllegalArgumentException("--rollup checks one range, so it cannot --follow");
     }
+    BreakdownQuestion split = new BreakdownQuestion(by, EventFilter.of(Conditions.parse(where)));
+    boolean isBreakdown = !by.isEmpty() || !where.isEmpty();
+    if (isBreakdown && (rollup || follow)) {
+      throw new IllegalArgumentException("--by and --where do not go with --rollup or --follow");
+    }
     WindowOptions named = WindowOptions.parse(from, to);
     ClusterApi cluster = url.discover();
     WindowOptions.Windows windows = named.resolve(cluster);
     try (ReplayVerifier verifier = new ReplayVerifier(cluster)) {
       long last = windows.to() != null ? windows.to() : follow ? Long.MAX_VALUE : newest(cluster);
       long first = windows.from() != null ? windows.from() : Math.min(last, newest(cluster));
-      if (rollup) {
+      if (isBreakdown) {
+        return verifyBreakdown(cluster, verifier, split, new Rollup.Windows(first, last));
+      } else if (rollup) {
         return verifyRollup(cluster, verifier, first, last);
       } else if (follow) {
         follow(cluster, verifier, first, last);
@@ -156,13 +181,43 @@ public final class VerifyCommand implements Callable<Integer> {
     try (Activity activity = new Activity("Replaying " + answer.windows() + " windows")) {
       verdict = verifier.verify(answer);
     }
-    // Nothing but the rollup's own word says that it had to leave these out.
-    List<Rollup.Missing> leftOut = answer.missing().stream().filter(Rollup.Missing::whole).toList();
+    return conclude("rollup of " + answer.windows() + " windows", verdict, answer.missing());
+  }
+
+  /** If a view has answered, the answer of a scan is checked as well. */
+  private int verifyBreakdown(
+      ClusterApi cluster, ReplayVerifier verifier, BreakdownQuestion question, Rollup.Windows range)
+      throws IOException, InterruptedException {
+    BreakdownAnswer answer =
+        cluster.read(node -> node.breakdown(range.from(), range.to(), question));
+    if (answer.from() != range.from()
+        || answer.to() != range.to()
+        || !answer.by().equals(question.by())) {
+      throw new IOException("the node has answered another question");
+    }
+    Verdict verdict;
+    try (Activity activity = new Activity("Replaying " + answer.windows() + " windows")) {
+      verdict = verifier.verify(question.filter().where(), answer);
+    }
+    String origin =
+        answer.view() == null ? "the events" : "the view " + TextTable.printable(answer.view());
+    int status = conclude(answer.rows().size() + " rows from " + origin, verdict, answer.missing());
+    BreakdownQuestion scan =
+        new BreakdownQuestion(question.by(), question.filter(), question.top(), true);
+    return answer.view() == null || question.fromEvents()
+        ? status
+        : Math.max(status, verifyBreakdown(cluster, verifier, scan, range));
+  }
+
+  private int conclude(String subject, Verdict verdict, List<Rollup.Missing> missing)
+      throws IOException {
+    // Nothing but the answer's own word says that it had to leave these out.
+    List<Rollup.Missing> leftOut = missing.stream().filter(Rollup.Missing::whole).toList();
     boolean ok = verdict.holds() && leftOut.isEmpty();
     json.print(
-        Map.of("ok", ok, "verdict", verdict, "missing", answer.missing()),
-        describe("rollup of " + answer.windows() + " windows", verdict, ok)
-            + indented(answer.missing().stream().map(run -> "not checked: " + run.describe())));
+        Map.of("ok", ok, "verdict", verdict, "missing", missing),
+        describe(subject, verdict, ok)
+            + indented(missing.stream().map(run -> "not checked: " + run.describe())));
     if (!leftOut.isEmpty()) {
       throw new IOException("not every window was checked: " + leftOut.get(0).describe());
     }

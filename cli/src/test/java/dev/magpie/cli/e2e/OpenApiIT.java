@@ -100,6 +100,14 @@ class OpenApiIT {
     caller.call(400, "PUT", "/v1/regions", "{}");
     caller.call(200, "DELETE", "/v1/regions/us");
     caller.call(404, "DELETE", "/v1/regions/us");
+    String slo =
+        "{'under_us':6,'target':0.99,'period_ms':60000,'merchants':['m']}".replace('\'', '"');
+    for (String name : List.of("quick", "gone")) {
+      eventually(() -> caller.call(200, "PUT", "/v1/slos/" + name, slo));
+    }
+    caller.call(400, "PUT", "/v1/slos/quick", "{}");
+    caller.until(200, "DELETE", "/v1/slos/gone");
+    caller.until(404, "DELETE", "/v1/slos/gone");
     return rig.now();
   }
 
@@ -110,6 +118,8 @@ class OpenApiIT {
         List.of(
             "/v1/windows/latest?complete_only=true",
             "/v1/changes",
+            "/v1/slos",
+            "/v1/slos/quick?merchant=m",
             "/v1/windows/" + window,
             "/v1/stream?from=" + window,
             "/v1/replay?from=" + window + "&to=" + window,
@@ -131,6 +141,8 @@ class OpenApiIT {
             "/v1/query?under_us=9&",
             "/v1/series?step=8&",
             "/v1/series?step=1h&",
+            "/v1/series?where=status:402&",
+            "/v1/breakdown?by=endpoint&",
             "/v1/report?",
             "/v1/report?format=json&",
             "/v1/merchants/m?",
@@ -139,6 +151,9 @@ class OpenApiIT {
       caller.until(409, "GET", path + range + "&complete_only=true");
       caller.call(400, "GET", path);
     }
+    assertThat(caller.until(200, "GET", "/v1/slos/quick?step=8&" + range)).contains("unproven");
+    // No view fits, and a token that may only read may not scan.
+    assertThat(caller.until(403, "GET", "/v1/breakdown?by=merchant&" + range)).contains("view add");
     caller.until(404, "GET", "/v1/windows/" + (window + 100_000));
     caller.call(400, "GET", "/metrics?merchants=101");
     for (String method : List.of("PUT", "GET", "DELETE")) {

@@ -16,6 +16,7 @@ import dev.magpie.protocol.WindowResult.Merchant;
 import dev.magpie.protocol.WindowResult.Percentile;
 import dev.magpie.server.Context;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.security.Scope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,7 +124,26 @@ class PrometheusIT {
       try (Prometheus prometheus = new Prometheus(rig.cluster, dir);
           Senders senders = new Senders(rig)) {
         rig.awaitWhole();
+        Cli.ok(
+            "slo",
+            "set",
+            "all",
+            "--under",
+            "1ms",
+            "--target",
+            "99%",
+            "--url",
+            rig.node(1).url(),
+            "--ca",
+            rig.cluster.secrets().ca(),
+            "--token-file",
+            rig.cluster.secrets().token(Scope.ADMIN));
         seesTheAnswerWithHostileNames(rig, prometheus);
+        eventually(
+            () ->
+                assertThat(
+                        prometheus.query("max by (name) (magpie_slo_bad_events_total) > 0", "name"))
+                    .containsOnlyKeys("all"));
         for (LocalNode node : rig.cluster.nodes()) {
           Path page = Files.write(dir.resolve("page"), node.api().get("/metrics"));
           Cli.ok(new ProcessBuilder("promtool", "check", "metrics").redirectInput(page.toFile()));

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
@@ -14,6 +16,8 @@ import dev.magpie.protocol.NodeUrls;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.Slo;
+import dev.magpie.protocol.SloStatus;
 import dev.magpie.protocol.WindowResult;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -24,6 +28,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.List;
@@ -109,6 +114,40 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
 
   public Rollup rollup(long from, long to) throws IOException {
     return Json.read(get("/v1/rollup?from=" + from + "&to=" + to), Rollup.class);
+  }
+
+  public BreakdownAnswer breakdown(long from, long to, BreakdownQuestion question)
+      throws IOException {
+    String path = "/v1/breakdown?from=" + from + "&to=" + to + question.toParameters();
+    return Json.read(patient().get(path), BreakdownAnswer.class);
+  }
+
+  public Slo.All slos() throws IOException {
+    return Json.read(get("/v1/slos"), Slo.All.class);
+  }
+
+  /** Defines it, or changes it, and gives them all. */
+  public Slo.All setSlo(String name, Slo slo) throws IOException {
+    return Json.read(send("PUT", sloPath(name), Json.toBytes(slo)), Slo.All.class);
+  }
+
+  public Slo.All removeSlo(String name) throws IOException {
+    return Json.read(send("DELETE", sloPath(name), null), Slo.All.class);
+  }
+
+  /**
+   * How an objective stands.
+   *
+   * @param merchant null for all traffic
+   * @param query further parameters, such as {@code from=-1d&to=now&step=1h}; or empty
+   */
+  public SloStatus slo(String name, @Nullable String merchant, String query) throws IOException {
+    String whose = merchant == null ? "" : "&merchant=" + URLEncoder.encode(merchant, UTF_8);
+    return Json.read(patient().get(sloPath(name) + "?" + query + whose), SloStatus.class);
+  }
+
+  private static String sloPath(String name) {
+    return "/v1/slos/" + URLEncoder.encode(name, UTF_8).replace(".", "%2E");
   }
 
   /**

@@ -2,12 +2,16 @@ package dev.magpie.lab.verify;
 
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -62,6 +66,32 @@ public final class ReplayVerifier implements AutoCloseable {
       throw new IOException("the rollup lacks every shard of every window");
     }
     return checker.verdict().with(violations);
+  }
+
+  /**
+   * Replays every window that the breakdown includes, without the node's filter, and holds four
+   * bytes for each event.
+   */
+  public Verdict verify(Map<String, Set<String>> where, BreakdownAnswer breakdown)
+      throws IOException, InterruptedException {
+    BreakdownChecker checker = new BreakdownChecker(layout, where, breakdown);
+    for (long next = breakdown.from(); next <= breakdown.to(); next++) {
+      long window = next;
+      for (int each = 0; each < layout.groups(); each++) {
+        int group = each;
+        if (checker.includes(window, group)) {
+          cluster
+              .read(
+                  node -> {
+                    List<SavedBatch> batches = new ArrayList<>();
+                    node.replayWithLabels(group, window, window, EventFilter.ALL, batches::add);
+                    return batches;
+                  })
+              .forEach(saved -> checker.add(window, saved));
+        }
+      }
+    }
+    return checker.verdict();
   }
 
   private boolean includesAnyShard(WindowResult result) {

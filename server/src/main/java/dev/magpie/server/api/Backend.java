@@ -1,6 +1,8 @@
 package dev.magpie.server.api;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
@@ -160,6 +162,13 @@ public interface Backend {
   /** The answer for the saved events that pass a filter. Fail the future to stop the work. */
   CompletableFuture<QueryAnswer> query(
       long from, long to, EventFilter filter, LatencyQuestion latencies);
+
+  /** The same for a breakdown. */
+  CompletableFuture<BreakdownAnswer> split(
+      long from, long to, BreakdownQuestion question, LatencyQuestion latencies);
+
+  /** The first window whose events have not expired, as far as this node knows. */
+  long oldestEvents();
 
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */
   CompletableFuture<Replay> replay(

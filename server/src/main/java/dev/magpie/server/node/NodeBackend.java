@@ -1,6 +1,8 @@
 package dev.magpie.server.node;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
@@ -270,6 +272,17 @@ final class NodeBackend implements Backend {
   @Override
   public Views views() {
     return coreAs(Role.API).views();
+  }
+
+  @Override
+  public CompletableFuture<BreakdownAnswer> split(
+      long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
+    return coreAs(Role.API).queries().split(from, to, question, latencies);
+  }
+
+  @Override
+  public long oldestEvents() {
+    return coreAs(Role.API).feed().oldestKept();
   }
 
   @Override

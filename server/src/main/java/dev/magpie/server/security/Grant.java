@@ -13,21 +13,28 @@ import org.jspecify.annotations.Nullable;
 public final class Grant {
   /** For every caller of a cluster that is not secured. */
   public static final Grant ANYONE =
-      new Grant(RetryInfo.NO_TOKEN, TokenLimits.NONE, any -> true, null);
+      new Grant(RetryInfo.NO_TOKEN, TokenLimits.NONE, any -> true, true, null);
 
   private final String token;
   private final TokenLimits limits;
   private final Predicate<String> sources;
+  private final boolean mayReplay;
   private final @Nullable RateLimit rate;
 
   /**
    * @param sources tells which source names the token may use
    * @param earlier the token's grant before its file changed, whose debt this one takes on
    */
-  Grant(String token, TokenLimits limits, Predicate<String> sources, @Nullable Grant earlier) {
+  Grant(
+      String token,
+      TokenLimits limits,
+      Predicate<String> sources,
+      boolean mayReplay,
+      @Nullable Grant earlier) {
     this.token = token;
     this.limits = limits;
     this.sources = sources;
+    this.mayReplay = mayReplay;
     if (limits.rate() == TokenLimits.ANY_RATE) {
       rate = null;
     } else if (earlier == null || earlier.rate == null) {
@@ -40,6 +47,11 @@ public final class Grant {
 
   public String token() {
     return token;
+  }
+
+  /** Whether a read of theirs may turn to the saved events. */
+  public boolean mayReplay() {
+    return mayReplay;
   }
 
   public Predicate<String> sources() {

@@ -139,6 +139,7 @@ public final class Tokens implements AutoCloseable {
               entry.name(),
               entry.limits().among(senders).withAudience(audienceOf(entry)),
               sources,
+              entry.scopes().contains(Scope.REPLAY),
               earlier == null ? null : earlier.grant);
       index.putIfAbsent(entry.sha256(), new Listed(entry.scopes(), grant));
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
@@ -280,6 +282,17 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public CompletableFuture<QueryAnswer> query(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
     return queries.apply(filter);
+  }
+
+  @Override
+  public CompletableFuture<BreakdownAnswer> split(
+      long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
+    throw Refusal.unavailable("it has no logs to scan");
+  }
+
+  @Override
+  public long oldestEvents() {
+    return firstWindow();
   }
 
   @Override

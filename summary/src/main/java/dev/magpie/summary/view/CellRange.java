@@ -1,6 +1,7 @@
 package dev.magpie.summary.view;
 
 import dev.magpie.summary.latency.Cells;
+import dev.magpie.summary.latency.CountBounds;
 import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.latency.Percentile;
 import dev.magpie.summary.wire.WireReader;
@@ -73,6 +74,12 @@ final class CellRange {
       events += counts[i];
     }
     return events;
+  }
+
+  /** How many events took longer than this. */
+  CountBounds countAbove(long limitUs) {
+    int cell = cellOf(Math.min(limitUs, LatencySummary.MAX_VALUE));
+    return new CountBounds(from(cell + 1), from(cell));
   }
 
   /** Its interval holds even if the row had up to {@code missed} more events, of any latency. */

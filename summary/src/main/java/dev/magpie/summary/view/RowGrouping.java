@@ -109,11 +109,16 @@ final class RowGrouping {
         objective
             ? List.of()
             : Arrays.stream(qs).mapToObj(q -> row.cells.quantile(q, missed.events())).toList(),
-        new TreeMap<>(row.children())
-            .entrySet().stream()
-                .map(unit -> amountsOf(unit.getKey(), unit.getValue(), missed))
-                .toList(),
+        amountsOf(row, missed),
         row.floor().plus(missed).amount());
+  }
+
+  /** In the order of their units. */
+  static List<Amounts> amountsOf(Tally row, Weight missed) {
+    return new TreeMap<>(row.children())
+        .entrySet().stream()
+            .map(unit -> amountsOf(unit.getKey(), unit.getValue(), missed))
+            .toList();
   }
 
   private static Amounts amountsOf(Key name, Tally unit, Weight missedByRow) {

@@ -104,7 +104,7 @@ public final class ViewSummaries {
     return new RowGrouping(view, question, root).answer(gaps, qs);
   }
 
-  private Optional<ViewSummary> find(View view) {
+  Optional<ViewSummary> find(View view) {
     return views.stream().filter(summary -> summary.id() == view.id()).findFirst();
   }
 

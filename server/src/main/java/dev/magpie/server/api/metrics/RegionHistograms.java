@@ -1,8 +1,5 @@
 package dev.magpie.server.api.metrics;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.magpie.server.history.rollup.LatencyBuckets;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
@@ -11,51 +8,20 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
-/**
- * Each region's latencies as a Prometheus histogram, from the first scrape on. It reads the stored
- * summaries only when scraped, and counts each window at most once. Thread-safe.
- */
-public final class RegionHistograms {
-  /** Of published windows, both ends included. */
-  public interface Source {
-    CompletableFuture<LatencyBuckets> read(long from, long to);
-  }
-
+/** Each region's latencies as a Prometheus histogram, from the first scrape on. Thread-safe. */
+public final class RegionHistograms extends RunningTotals<LatencyBuckets> {
   /** Each makes 13 series. */
   private static final int MAX_REGIONS = 256;
 
-  private final Source source;
   private final LatencyBuckets totals = new LatencyBuckets(new TreeMap<>());
-  private long countedThrough = Long.MIN_VALUE;
-  private boolean reading;
 
-  public RegionHistograms(Source source) {
-    this.source = source;
+  public RegionHistograms(Source<LatencyBuckets> source) {
+    super(source);
   }
 
-  /** Never fails, and waits for a second at most. What fails is read at the next scrape. */
-  public synchronized CompletableFuture<?> catchUp(long oldest, long newest) {
-    if (reading || newest < oldest || newest <= countedThrough) {
-      return completedFuture(null);
-    }
-    reading = true;
-    long from =
-        countedThrough == Long.MIN_VALUE
-            ? newest
-            : Math.max(countedThrough, newest - ResultTally.MOST_PER_SCRAPE) + 1;
-    return completedFuture(from)
-        .thenCompose(first -> source.read(first, newest))
-        .thenAccept(buckets -> add(buckets, newest))
-        .whenComplete((done, failure) -> endReading())
-        .copy()
-        .orTimeout(1, SECONDS)
-        .exceptionally(unreadable -> null);
-  }
-
-  private synchronized void add(LatencyBuckets more, long through) {
-    countedThrough = through;
+  @Override
+  synchronized void add(LatencyBuckets more) {
     more.byRegion()
         .forEach(
             (region, counts) -> {
@@ -63,10 +29,6 @@ public final class RegionHistograms {
                 totals.add(region, counts);
               }
             });
-  }
-
-  private synchronized void endReading() {
-    reading = false;
   }
 
   /** Forgets the regions that are no longer registered. */

@@ -18,11 +18,7 @@ final class LatencyParameters {
   private LatencyParameters() {}
 
   static LatencyQuestion of(Request request) {
-    List<Double> quantiles =
-        request.query().getOrDefault("q", List.of()).stream()
-            .flatMap(list -> Stream.of(list.split(",", -1)))
-            .map(LatencyParameters::quantile)
-            .toList();
+    List<Double> quantiles = listOf(request, "q").map(LatencyParameters::quantile).toList();
     if (quantiles.size() > MAX_QUANTILES) {
       throw Refusal.invalid("q", "may name at most " + MAX_QUANTILES + " quantiles");
     }
@@ -32,6 +28,12 @@ final class LatencyParameters {
       throw Refusal.invalid("under_us", "must not be negative");
     }
     return new LatencyQuestion(quantiles, underUs);
+  }
+
+  /** A parameter that may be repeated, and may have commas. */
+  static Stream<String> listOf(Request request, String name) {
+    return request.query().getOrDefault(name, List.of()).stream()
+        .flatMap(list -> Stream.of(list.split(",", -1)));
   }
 
   private static double quantile(String text) {

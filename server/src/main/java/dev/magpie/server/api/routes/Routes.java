@@ -98,7 +98,16 @@ public final class Routes {
     router.read("/v1/stream", (request, none) -> results.stream(request));
     router.read("/v1/rollup", ranges.fairly((request, none) -> ranges.rollup(request)));
     router.read("/v1/summary", ranges.fairly((request, none) -> ranges.summary(request)));
-    router.read("/v1/series", ranges.fairly((request, none) -> ranges.series(request)));
+    BreakdownReads breakdowns = new BreakdownReads(backend, ranges, workers);
+    Router.Handler ofAll = ranges.fairly((request, none) -> ranges.series(request));
+    router.read(
+        "/v1/series",
+        (request, none) ->
+            request.query().containsKey("where")
+                ? breakdowns.series(request)
+                : ofAll.handle(request, none));
+    router.read("/v1/breakdown", (request, none) -> breakdowns.breakdown(request));
+    new SloRoutes(backend, ranges, workers).addTo(router);
     router.read("/v1/report", ranges.fairly((request, none) -> ranges.report(request)));
     router.read("/v1/merchants", ranges.fairly(ranges::merchant));
     router.read("/v1/merchants/*", ranges.fairly(ranges::merchant));

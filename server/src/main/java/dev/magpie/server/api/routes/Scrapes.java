@@ -12,6 +12,7 @@ import dev.magpie.server.api.metrics.LatestAnswer;
 import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.api.metrics.RegionHistograms;
 import dev.magpie.server.api.metrics.ResultTally;
+import dev.magpie.server.api.metrics.SloCounters;
 import dev.magpie.server.contracts.runtime.Throttle;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,6 +26,7 @@ final class Scrapes {
   private final Consumer<Page> port;
   private final ResultTally tally;
   private final RegionHistograms histograms;
+  private final SloCounters slos;
   private final Throttle pages;
 
   Scrapes(Backend backend, Executor workers, Consumer<Page> port) {
@@ -34,6 +36,7 @@ final class Scrapes {
     this.pages = new Throttle(2, 64, "this node has too many scrapes to answer", workers);
     this.tally = new ResultTally(backend::results);
     this.histograms = new RegionHistograms((from, to) -> backend.rollups().buckets(from, to));
+    this.slos = new SloCounters(backend::views);
   }
 
   CompletableFuture<Response> answer(Request request) {
@@ -66,6 +69,7 @@ final class Scrapes {
                     merchants,
                     backend.confirmedTimeMs().orElse(Long.MAX_VALUE) - nextDueMs);
                 histograms.writeTo(page, backend.regions().names());
+                slos.writeTo(page);
               }
               return Response.of(200, Page.CONTENT_TYPE, page.toBytes());
             },
@@ -79,7 +83,8 @@ final class Scrapes {
       long first = Math.max(known.first(), backend.firstWindow());
       return CompletableFuture.allOf(
           tally.catchUp(first, known.latest(), workers),
-          forAnswer ? histograms.catchUp(first, known.latest()) : completedFuture(null));
+          forAnswer ? histograms.catchUp(first, known.latest()) : completedFuture(null),
+          forAnswer ? slos.catchUp(first, known.latest()) : completedFuture(null));
     } catch (Refusal notJoinedOrNoReader) {
       return completedFuture(null);
     }

@@ -10,15 +10,19 @@ import dev.magpie.protocol.Slice;
 import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LoggedBatch;
+import dev.magpie.server.group.window.BatchColumns;
 import dev.magpie.server.history.replay.EventSelection;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.QueryRecorder;
 import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.WindowTally;
+import dev.magpie.summary.view.ViewRecorder;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Summarises the events of a log's entries that pass a filter. Not thread-safe. */
 final class EntryTally {
@@ -36,6 +40,10 @@ final class EntryTally {
   // By the current batch's numbers for its own names.
   private int[] ownCounts = {};
   private int waitingEvents;
+  private final long firstWindow;
+  // Only for a breakdown, which needs no merchants or regions.
+  private @Nullable ViewRecorder view;
+  private ShardSet shards = ShardSet.of();
 
   /** See {@link EventSelection} for the two runs of windows. */
   EntryTally(
@@ -43,6 +51,14 @@ final class EntryTally {
     this.layout = layout;
     this.recorder = new QueryRecorder(settings);
     this.selection = new EventSelection(filter, layout, range, read, this::addDate);
+    this.firstWindow = read.from();
+  }
+
+  /** Makes it a breakdown of this group's events, unless there is no list of keys. */
+  EntryTally splitBy(@Nullable List<String> by, int group) {
+    view = by == null ? null : new ViewRecorder(List.of(ViewAnswers.scanned(by)));
+    shards = ShardSet.range(layout.firstShardOf(group), layout.firstShardOf(group + 1));
+    return this;
   }
 
   private void addDate(long ownWindow, long window, int events) {
@@ -66,7 +82,10 @@ final class EntryTally {
     }
     for (LoggedBatch batch : reader.read(entry)) {
       int size = selection.select(batch, entry.open());
-      if (size > 0) {
+      if (size > 0 && view != null) {
+        view.add(new BatchColumns(batch, selection.decoded(), selection.leftOut()));
+        recorder.addSampled(selection.listFlagged(EventFlags.SAMPLED));
+      } else if (size > 0) {
         addMerchants(batch.list(), selection.decoded(), size);
         addRegions(batch.regions(), selection.decoded(), size);
         addTotals(batch, selection.decoded(), size);
@@ -139,11 +158,19 @@ final class EntryTally {
 
   /** What grows with the events that pass. */
   long heapBytes() {
-    return recorder.heapBytes() + onTime.heapBytes() + late.heapBytes();
+    return recorder.heapBytes()
+        + onTime.heapBytes()
+        + late.heapBytes()
+        + (view == null ? 0 : view.heapBytes());
   }
 
   QuerySummary summarize() {
     handOverMerchants();
     return recorder.summarize();
+  }
+
+  /** No two scans of a group begin with the same window, so their views can merge. */
+  byte @Nullable [] viewBytes() {
+    return view == null ? null : view.summarize(firstWindow, shards, layout.shards()).toBytes();
   }
 }

@@ -78,7 +78,8 @@ final class LogScan {
               tally.selection().lastWindow(),
               tally.summarize().toBytes(),
               seals.toBytes(),
-              tally.dates().toBytes()));
+              tally.dates().toBytes(),
+              tally.viewBytes()));
     }
   }
 

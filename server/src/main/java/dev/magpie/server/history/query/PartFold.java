@@ -2,8 +2,8 @@ package dev.magpie.server.history.query;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.magpie.server.Context;
-import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.Stage;
+import dev.magpie.summary.view.Scanned;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 /** Collects the parts of one query, and folds them in bounded memory. Thread-safe. */
 final class PartFold {
 
-  private record Held(int group, long window, QuerySummary summary) {}
+  private record Held(int group, long window, Scanned summary) {}
 
   private final Context context;
   private final Executor inTurn;
@@ -33,21 +33,21 @@ final class PartFold {
 
   /** Gives false if too much waits to be folded. The part must then be asked for again. */
   CompletableFuture<Boolean> offer(int group, Scans.Part part) {
-    if (!memory.tryQueue(part.summary().length)) {
+    if (!memory.tryQueue(part.size())) {
       return CompletableFuture.completedFuture(false);
     }
     return CompletableFuture.supplyAsync(
         () -> {
-          memory.dequeue(part.summary().length);
+          memory.dequeue(part.size());
           if (!closed) {
-            take(new Held(group, part.to(), QuerySummary.fromBytes(part.summary())));
+            take(new Held(group, part.to(), Scanned.fromBytes(part.summary(), part.view())));
           }
           return true;
         },
         inTurn);
   }
 
-  CompletableFuture<QuerySummary> root() {
+  CompletableFuture<Scanned> root() {
     return CompletableFuture.supplyAsync(() -> fold(Stage.ROOT), inTurn);
   }
 
@@ -71,11 +71,11 @@ final class PartFold {
   }
 
   /** In a fixed order, so that the answer does not depend on which part came first. */
-  private QuerySummary fold(Stage stage) {
+  private Scanned fold(Stage stage) {
     parts.sort(Comparator.comparingInt(Held::group).thenComparingLong(Held::window));
-    List<QuerySummary> all = parts.stream().map(Held::summary).toList();
+    List<Scanned> all = parts.stream().map(Held::summary).toList();
     parts.clear();
-    return QuerySummary.fold(all, context.foldSettings(), stage);
+    return Scanned.fold(all, context.foldSettings(), stage);
   }
 
   private void recharge() {

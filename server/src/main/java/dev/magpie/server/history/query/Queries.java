@@ -2,10 +2,14 @@ package dev.magpie.server.history.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Futures;
@@ -23,11 +27,14 @@ import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
+import dev.magpie.summary.view.Scanned;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers queries over the saved events, and scans for those of other nodes. Thread-safe. */
 public final class Queries {
@@ -42,12 +49,13 @@ public final class Queries {
   /** Of one query. The last names the shards whose windows expire under it, and goes on. */
   private static final int MAX_RUNS = 4;
 
-  private record Query(
+  private record Query<T>(
       long from,
       long to,
       EventFilter filter,
-      LatencyQuestion latencies,
-      CompletableFuture<QueryAnswer> answer) {}
+      @Nullable List<String> by,
+      BiFunction<QueryRun.Covered, Scanned, T> toAnswer,
+      CompletableFuture<T> answer) {}
 
   private final Context context;
   private final Loop loop;
@@ -87,14 +95,40 @@ public final class Queries {
   /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */
   public CompletableFuture<QueryAnswer> ask(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
+    return ask(
+        from, to, filter, null, (covered, root) -> answerOf(covered, root.summary(), latencies));
+  }
+
+  /** The same for a breakdown. */
+  public CompletableFuture<BreakdownAnswer> split(
+      long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
+    return ask(
+        from,
+        to,
+        question.filter(),
+        question.by(),
+        (covered, root) ->
+            ViewAnswers.ofScan(factsOf(covered, root.summary()), question, root.view(), latencies));
+  }
+
+  private <T> CompletableFuture<T> ask(
+      long from,
+      long to,
+      EventFilter filter,
+      @Nullable List<String> by,
+      BiFunction<QueryRun.Covered, Scanned, T> toAnswer) {
     WindowRuns.checkStart(from, context.layout());
+    if (context.format() < Version.FORMAT && (by != null || !filter.where().isEmpty())) {
+      // A node of 0.5 would heed neither.
+      throw Refusal.conflict("breakdowns and where need magpie upgrade --finalize first");
+    }
     Loans.Loan loan = foldLine.draw();
     if (!running.tryAcquire()) {
       loan.close();
       throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
     }
-    CompletableFuture<QueryAnswer> answer = new CompletableFuture<>();
-    Query query = new Query(from, to, filter, latencies, answer);
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    Query<T> query = new Query<>(from, to, filter, by, toAnswer, answer);
     answer.whenComplete(
         (value, failure) -> {
           running.release();
@@ -121,8 +155,8 @@ public final class Queries {
     return answer;
   }
 
-  private CompletableFuture<QueryAnswer> run(
-      Query query, RedatedWindows redated, long first, long latest, int runsLeft) {
+  private <T> CompletableFuture<T> run(
+      Query<T> query, RedatedWindows redated, long first, long latest, int runsLeft) {
     PartFold fold = new PartFold(context, threads, foldMemory);
     CompletableFuture<Void> ended = new CompletableFuture<>();
     ended.thenRun(fold::close);
@@ -132,6 +166,7 @@ public final class Queries {
             loop,
             feed,
             query.filter,
+            query.by,
             new Rollup.Windows(query.from, query.to),
             redated,
             fold,
@@ -140,8 +175,7 @@ public final class Queries {
         .scan(first, latest)
         .thenCompose(
             covered ->
-                fold.root()
-                    .thenApplyAsync(root -> answerOf(covered, root, query.latencies), threads))
+                fold.root().thenApplyAsync(root -> query.toAnswer.apply(covered, root), threads))
         .exceptionallyComposeAsync(
             failure -> {
               ended.complete(null);
@@ -171,29 +205,44 @@ public final class Queries {
             top.unlistedUpper() + events);
   }
 
-  private QueryAnswer answerOf(
-      QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
+  private RangeFacts factsOf(QueryRun.Covered covered, QuerySummary root) {
     WindowRuns span = covered.span();
-    List<Rollup.Missing> missing = span.missing(covered.gaps());
-    TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.maybeLate());
-    TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.maybeLate());
     List<RangeSummary.Run> cutShort = new ArrayList<>(covered.cutShort());
     List<RangeSummary.Run> markedByRestore = past.cutShort(span.keptFrom(), span.keptEnd() - 1);
     cutShort.addAll(markedByRestore);
-    LatencyQuestion.Answer timed = latencies.answer(root);
-    return new QueryAnswer(
+    return new RangeFacts(
         span.from(),
         span.to(),
         context.layout().startOf(span.from()),
         context.layout().endOf(span.to()),
-        Rollup.statusOf(missing),
-        span.windowsWithout(missing),
-        missing,
+        span.missing(covered.gaps()),
         WindowRuns.windowsOf(RangeSummary.union(cutShort)),
-        root.events(),
-        root.redated(),
         covered.late(),
         covered.lateIsExact() && markedByRestore.isEmpty(),
+        covered.maybeLate(),
+        root.sampled(),
+        root.doubts().total());
+  }
+
+  private QueryAnswer answerOf(
+      QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
+    RangeFacts range = factsOf(covered, root);
+    TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.maybeLate());
+    TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.maybeLate());
+    LatencyQuestion.Answer timed = latencies.answer(root);
+    return new QueryAnswer(
+        range.from(),
+        range.to(),
+        range.startMs(),
+        range.endMs(),
+        range.status(),
+        range.windows(),
+        range.missing(),
+        range.cutShort(),
+        root.events(),
+        root.redated(),
+        range.lateEvents(),
+        range.lateEventsExact(),
         root.sampled(),
         root.failures().total(),
         Results.merchantsOf(merchants, root.sampled(), root.doubts()::leastOfMerchant),

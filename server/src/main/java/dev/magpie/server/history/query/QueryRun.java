@@ -66,6 +66,7 @@ final class QueryRun {
   private final Loop loop;
   private final ResultFeed feed;
   private final EventFilter filter;
+  private final @Nullable List<String> by;
   private final Windows range;
   private final RedatedWindows redated;
   private final PartFold fold;
@@ -83,6 +84,7 @@ final class QueryRun {
       Loop loop,
       ResultFeed feed,
       EventFilter filter,
+      @Nullable List<String> by,
       Windows range,
       RedatedWindows redated,
       PartFold fold,
@@ -93,6 +95,7 @@ final class QueryRun {
     this.loop = loop;
     this.feed = feed;
     this.filter = filter;
+    this.by = by;
     this.range = range;
     this.redated = redated;
     this.fold = fold;
@@ -265,7 +268,7 @@ final class QueryRun {
       } else if (scanner == null) {
         failed(Refusal.unavailable("the node that holds the entries is not known here"));
       } else {
-        poll(scanner, new Scans.Scan(entries, filter, range));
+        poll(scanner, new Scans.Scan(entries, filter, range, by));
       }
     }
 

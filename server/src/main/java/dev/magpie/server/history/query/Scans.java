@@ -45,9 +45,11 @@ final class Scans {
    * Begins a scan or keeps it going, and waits a moment for its end.
    *
    * @param range the query's. A node of 0.5 sends none, and scans only within it
+   * @param by the keys of a breakdown. A query has none
    */
   @Peers.Named("query.scan")
-  record Scan(WindowEntries entries, EventFilter filter, @Nullable Windows range)
+  record Scan(
+      WindowEntries entries, EventFilter filter, @Nullable Windows range, @Nullable List<String> by)
       implements Peers.BulkyRequest<Progress> {}
 
   /** Without a part, the scan has not ended, and must be asked for again at once. */
@@ -58,9 +60,15 @@ final class Scans {
    *
    * @param seals see {@link ScannedSeals}
    * @param dates see {@link ScannedDates}. A node of 0.5 sends none
+   * @param view only a breakdown has one
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Part(long to, byte[] summary, byte[] seals, byte @Nullable [] dates) {}
+  record Part(
+      long to, byte[] summary, byte[] seals, byte @Nullable [] dates, byte @Nullable [] view) {
+    int size() {
+      return summary.length + (view == null ? 0 : view.length);
+    }
+  }
 
   static final long WAIT_MS = 250;
 
@@ -175,11 +183,12 @@ final class Scans {
                 LostEntries.refuseIfLost(
                     loan.guard(context.logs().read(log, index, entries.end())), Retry::reasonOf),
             new EntryTally(
-                request.filter(),
-                context.layout(),
-                context.foldSettings(),
-                Objects.requireNonNullElse(request.range(), read),
-                read),
+                    request.filter(),
+                    context.layout(),
+                    context.foldSettings(),
+                    Objects.requireNonNullElse(request.range(), read),
+                    read)
+                .splitBy(request.by(), entries.group()),
             threads,
             memory.newCharge(),
             () -> job.wanted)

@@ -3,16 +3,26 @@ package dev.magpie.server.history.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.EventFlags;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Slice;
 import dev.magpie.server.group.entry.LoggedBatch;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +36,12 @@ public final class EventSelection {
   }
 
   private final EventFilter filter;
-  private final byte @Nullable [] merchant;
+  private final @Nullable Set<String> regions;
+  private final @Nullable Set<String> sources;
+  private final List<byte[]> merchants;
+  private final Map<String, Set<String>> labels;
+  // By rank: 1 for each of a list's tuples that meets the conditions.
+  private final Map<NameList, byte[]> listedTuples = new WeakHashMap<>();
   private final Layout layout;
   private final Windows range;
   private final Dates dates;
@@ -34,7 +49,8 @@ public final class EventSelection {
   private long to;
 
   private final DecodedEvents decoded = new DecodedEvents();
-  // By the batch's numbers for merchants or regions: 1 for the filter's, which may have several.
+  // By the batch's numbers for merchants, regions or tuples: 1 for the filter's, which may have
+  // several.
   private byte[] isWanted = {};
   private OpenWindows open = OpenWindows.ALL;
 
@@ -53,7 +69,13 @@ public final class EventSelection {
   public EventSelection(
       EventFilter filter, Layout layout, Windows range, Windows read, Dates dates) {
     this.filter = filter;
-    this.merchant = filter.merchant() == null ? null : filter.merchant().getBytes(UTF_8);
+    this.labels = new HashMap<>(filter.conditions());
+    this.regions = labels.remove(Conditions.REGION);
+    this.sources = labels.remove(Conditions.SOURCE);
+    this.merchants =
+        Objects.requireNonNullElse(labels.remove(Conditions.MERCHANT), Set.<String>of()).stream()
+            .map(name -> name.getBytes(UTF_8))
+            .toList();
     this.layout = layout;
     this.range = range;
     this.dates = dates;
@@ -78,8 +100,8 @@ public final class EventSelection {
     size = 0;
     redated = 0;
     if (head.size() == 0
-        || (filter.region() != null && !batch.regions().contains(filter.region()))
-        || (filter.source() != null && !filter.source().equals(head.id().source()))) {
+        || (regions != null && Collections.disjoint(regions, batch.regions()))
+        || (sources != null && !sources.contains(head.id().source()))) {
       return 0;
     }
     long own = layout.windowOf(head.earliestMs());
@@ -108,7 +130,19 @@ public final class EventSelection {
     return events[place];
   }
 
-  /** How many of those count in another window than their own. */
+  /** The last batch's other events. */
+  public BitSet leftOut() {
+    BitSet leftOut = new BitSet(all);
+    if (size < all) {
+      leftOut.set(0, all);
+      for (int i = 0; i < size; i++) {
+        leftOut.clear(events[i]);
+      }
+    }
+    return leftOut;
+  }
+
+  /** How many of those that passed count in another window than their own. */
   public int redated() {
     return redated;
   }
@@ -145,49 +179,88 @@ public final class EventSelection {
         list[i] = i;
       }
     }
-    if (size > 0 && filter.region() != null) {
-      keepRegion(batch.regions());
+    if (size > 0 && regions != null) {
+      keepRegions(batch.regions(), regions);
     }
     if (size > 0 && filter.minLatencyUs() != null) {
       keepSlow(filter.minLatencyUs());
     }
-    if (size > 0 && merchant != null) {
-      keepMerchant(merchant, batch.list().find(merchant, 0, merchant.length));
+    if (size > 0 && !merchants.isEmpty()) {
+      keepMerchants(batch.list());
+    }
+    if (size > 0 && !labels.isEmpty()) {
+      keepLabels(batch.list());
     }
     if (Boolean.FALSE.equals(filter.failed())) {
       dropFailed();
     }
   }
 
-  private void keepMerchant(byte[] name, int rank) {
+  private void keepMerchants(NameList list) {
     byte[] wanted = roomForWanted(DecodedEvents.OWN + decoded.ownCount());
     byte[] bytes = decoded.ownBytes();
     int[] own = decoded.ownNames();
+    Arrays.fill(wanted, DecodedEvents.OWN, DecodedEvents.OWN + decoded.ownCount(), (byte) 0);
     int found = 0;
-    for (int i = 0; i < decoded.ownCount(); i++) {
-      int at = Slice.offset(own[i]);
-      boolean same = Arrays.equals(bytes, at, at + Slice.length(own[i]), name, 0, name.length);
-      wanted[DecodedEvents.OWN + i] = (byte) (same ? 1 : 0);
-      found += same ? 1 : 0;
+    for (byte[] name : merchants) {
+      for (int i = 0; i < decoded.ownCount(); i++) {
+        int at = Slice.offset(own[i]);
+        if (Arrays.equals(bytes, at, at + Slice.length(own[i]), name, 0, name.length)) {
+          wanted[DecodedEvents.OWN + i] = 1;
+          found++;
+        }
+      }
     }
-    if (rank >= 0) {
-      wanted[rank] = 1;
+    if (markListed(list, 1) + found > 0) {
       keepWanted(decoded.merchants());
-      wanted[rank] = 0;
-    } else if (found > 0) {
-      keepWanted(decoded.merchants());
+      markListed(list, 0);
     } else {
       size = 0;
     }
   }
 
-  private void keepRegion(List<String> regions) {
-    byte[] wanted = roomForWanted(regions.size());
-    for (int i = 0; i < regions.size(); i++) {
-      wanted[i] = (byte) (regions.get(i).equals(filter.region()) ? 1 : 0);
+  /** Returns how many of the filter's merchants the list has. */
+  private int markListed(NameList list, int mark) {
+    int found = 0;
+    for (byte[] name : merchants) {
+      int rank = list.find(name, 0, name.length);
+      if (rank >= 0) {
+        isWanted[rank] = (byte) mark;
+        found++;
+      }
+    }
+    return found;
+  }
+
+  private void keepRegions(List<String> names, Set<String> asked) {
+    byte[] wanted = roomForWanted(names.size());
+    for (int i = 0; i < names.size(); i++) {
+      wanted[i] = (byte) (asked.contains(names.get(i)) ? 1 : 0);
     }
     keepWanted(decoded.regions());
-    Arrays.fill(wanted, 0, regions.size(), (byte) 0);
+    Arrays.fill(wanted, 0, names.size(), (byte) 0);
+  }
+
+  private void keepLabels(NameList list) {
+    if (!decoded.coded().hasLabels()) {
+      size = 0;
+      return;
+    }
+    byte[] listed = listedTuples.computeIfAbsent(list, first -> marksOf(list.tuples()));
+    byte[] own = marksOf(decoded.ownTuples());
+    byte[] wanted = roomForWanted(DecodedEvents.OWN + own.length);
+    System.arraycopy(listed, 0, wanted, 0, listed.length);
+    System.arraycopy(own, 0, wanted, DecodedEvents.OWN, own.length);
+    keepWanted(decoded.tuples());
+    Arrays.fill(wanted, 0, listed.length, (byte) 0);
+  }
+
+  private byte[] marksOf(List<Labels> tuples) {
+    byte[] marks = new byte[tuples.size()];
+    for (int i = 0; i < marks.length; i++) {
+      marks[i] = (byte) (Conditions.admit(labels, tuples.get(i)) ? 1 : 0);
+    }
+    return marks;
   }
 
   /** The array is all zeros below the numbers of a batch's own names. */

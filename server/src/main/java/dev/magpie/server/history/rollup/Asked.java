@@ -10,7 +10,8 @@ record Asked(
     BUCKETS,
     REPORT,
     CSV_REPORT,
-    SUMMARY
+    SUMMARY,
+    FACTS
   }
 
   Asked(Kind kind, long from, long to, LatencyQuestion latencies) {
@@ -30,6 +31,7 @@ record Asked(
       case BUCKETS -> new LatencyBuckets.Of(span);
       case REPORT, CSV_REPORT -> new ReportQuestion(span, step, top, kind == Kind.CSV_REPORT);
       case SUMMARY -> new SummaryQuestion(span);
+      case FACTS -> new FactsQuestion(span, step, merchant);
     };
   }
 }

@@ -127,6 +127,10 @@ final class LateTally {
           join(marks(), mayBeShort && byAll.isEmpty() ? List.of(run()) : byAll));
     }
 
+    Share shareOfAll() {
+      return new Share(events.all, events.after, cutShort());
+    }
+
     Run run() {
       return new Run(from, to);
     }

@@ -7,6 +7,7 @@ import com.google.common.cache.Cache;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
@@ -157,6 +158,13 @@ public final class Rollups {
   public CompletableFuture<LatencyBuckets> buckets(long from, long to) {
     return ask(new Asked(Kind.BUCKETS, from, to, USUAL))
         .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
+  }
+
+  /** For an answer that takes its counts from elsewhere. The merchant may be empty. */
+  public CompletableFuture<RangeFacts.Stepped> facts(
+      long from, long to, Step leastStep, String merchant) {
+    return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0))
+        .thenApply(answer -> Json.read(answer.json(), RangeFacts.Stepped.class));
   }
 
   public CompletableFuture<Answer> report(

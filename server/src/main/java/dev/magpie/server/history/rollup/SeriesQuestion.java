@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
-record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies)
+public record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies)
     implements Question {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
@@ -51,7 +51,8 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
           sampled,
           failed,
           timed.regions(),
-          timed.all());
+          timed.all(),
+          null);
     }
   }
 
@@ -100,14 +101,15 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
         late.isExact(),
         grid.step(),
         points,
-        regionEventsOf(points));
+        regionEventsOf(points),
+        null);
   }
 
   private static Refusal tooManyRegions() {
     return Refusal.invalid("step", "is too small for so many regions");
   }
 
-  private static List<Series.RegionEvents> regionEventsOf(List<Series.Point> points) {
+  public static List<Series.RegionEvents> regionEventsOf(List<Series.Point> points) {
     Map<String, List<Long>> counts = new TreeMap<>();
     for (int i = 0; i < points.size(); i++) {
       for (WindowResult.Region region : points.get(i).regions()) {

@@ -7,6 +7,9 @@ import java.util.Map;
 public record Step(long length, boolean inHours) {
   private static final Map<String, Long> HOURS = Map.of("1h", 1L, "6h", 6L, "1d", 24L);
 
+  /** For a reader that wants no points. */
+  public static final Step WHOLE = ofWindows(Integer.MAX_VALUE);
+
   public Step {
     if (length < 1 || length > Integer.MAX_VALUE) {
       throw invalid();

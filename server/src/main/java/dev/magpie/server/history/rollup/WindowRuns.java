@@ -174,7 +174,7 @@ public record WindowRuns(
     return missing.stream().filter(run -> run.from() <= run.to()).toList();
   }
 
-  private static String reasonOf(Gap gap) {
+  public static String reasonOf(Gap gap) {
     if (gap.lost()) {
       return Missing.LOST;
     }

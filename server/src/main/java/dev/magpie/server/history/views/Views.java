@@ -1,5 +1,6 @@
 package dev.magpie.server.history.views;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
@@ -10,12 +11,15 @@ import dev.magpie.server.group.owner.Groups;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.rollup.ViewArchive;
 import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.result.baseline.LabelBaseline;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
+import dev.magpie.summary.view.WindowRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /**
@@ -69,15 +73,24 @@ public final class Views {
     listeners.add(listener);
   }
 
-  /** Folds and stores views for as long as this node is the publisher. */
-  public void accompany(OwnerTerm term) {
+  /** Folds and stores views, and has them judged, for as long as this node is the publisher. */
+  public void accompany(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
+    Executor inTurn = MoreExecutors.newSequentialExecutor(context.compute());
     fold.reset();
     term.schedule(WATCH_PAUSE_MS, () -> term.repeat(WATCH_PAUSE_MS, this::watchForDefinitions));
     new ViewArchivist(
             archive,
             term,
             window -> fold.fold(window, term),
-            (window, views) -> listeners.forEach(listener -> listener.accept(window, views)))
+            (window, views) -> {
+              listeners.forEach(listener -> listener.accept(window, views));
+              labels.thenAccept(
+                  usual ->
+                      inTurn.execute(
+                          () ->
+                              usual.observe(
+                                  window, WindowRows.of(views, window, catalog.knownViews()))));
+            })
         .start();
   }
 

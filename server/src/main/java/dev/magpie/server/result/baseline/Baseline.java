@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the traffic is usually like, and how it differs now. It is a function of the windows that it
@@ -51,6 +52,7 @@ public final class Baseline {
   private final MerchantBaseline merchants = new MerchantBaseline();
   private final SourceBaseline sources = new SourceBaseline();
   private final RedatedBacklog backlog = new RedatedBacklog();
+  private final LabelBaseline labels;
   private SlowLimits limits = SlowLimits.NONE;
   private List<Listed> changes = List.of();
   // The windows from this one on taught nothing.
@@ -64,6 +66,12 @@ public final class Baseline {
   public Baseline(Layout layout, Map<String, Long> fixedMs) {
     this.layout = layout;
     this.fixedMs = fixedMs;
+    this.labels = new LabelBaseline(layout.windowMs());
+  }
+
+  /** Another thread may give it the views of the windows that were assessed here. */
+  public LabelBaseline labels() {
+    return labels;
   }
 
   /** For the windows after the last one that it was given. */
@@ -97,6 +105,7 @@ public final class Baseline {
       noteSkipped(result);
     }
     observe(result, root, doubts, quality);
+    labels.expect(result.window(), result.events(), quality);
     forgetSurplusRegions();
     planLimits(result, root, quality.teaches());
     nextWindow = result.window() + 1;
@@ -113,7 +122,7 @@ public final class Baseline {
   }
 
   private List<Change> changes() {
-    return changes.stream().map(Listed::change).toList();
+    return Stream.concat(changes.stream().map(Listed::change), labels.findings().stream()).toList();
   }
 
   private WindowQuality qualityOf(WindowResult result, long redated) {
@@ -174,7 +183,7 @@ public final class Baseline {
       RegionBaseline region = Objects.requireNonNull(regions.get(name));
       long silentMs = (result.window() - region.lastSeen()) * layout.windowMs();
       if (quality.mayLackEvents()) {
-        found.repeatRegion(name);
+        found.repeat(name, Change.REGION_FAILING, Change.REGION_SILENT, Change.REGION_SLOW);
       } else if (quality.teaches() && silentMs > ChangeList.ACCEPTED_AFTER_MS) {
         regions.remove(name);
       } else {
@@ -237,19 +246,19 @@ public final class Baseline {
     merchants.writeTo(out);
     sources.writeTo(out);
     out.unsigned(changes.size());
-    for (Change change : changes()) {
-      out.text(change.kind()).text(change.name()).signed(change.since());
-      out.signed(Double.doubleToLongBits(change.usual()));
-      out.signed(Double.doubleToLongBits(change.now()));
-    }
+    changes.forEach(listed -> listed.writeTo(out));
     // 0.4 neither writes nor reads the rest.
     sources.writeLastTo(out);
     changes.forEach(listed -> out.unsigned(listed.skipped()));
-    if (marked == 0 && backlog.isBlank()) {
+    byte[] ofLabels = labels.bytes();
+    if (marked == 0 && backlog.isBlank() && ofLabels.length == 0) {
       skippedFrom.ifPresent(out::signed);
     } else {
       // 0.5 reads this number and no more. To skip from the next window on is to skip none.
       backlog.writeTo(out.signed(skippedFrom.orElse(nextWindow)).unsigned(marked));
+    }
+    if (ofLabels.length > 0) {
+      out.sized(ofLabels);
     }
     return out.toBytes();
   }
@@ -268,13 +277,7 @@ public final class Baseline {
     baseline.sources.readFrom(in);
     List<Change> changes = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
-      changes.add(
-          new Change(
-              in.text(),
-              in.text(),
-              in.signed(),
-              Double.longBitsToDouble(in.signed()),
-              Double.longBitsToDouble(in.signed())));
+      changes.add(Listed.readChange(in));
     }
     boolean hasRest = in.hasMore();
     if (hasRest) {
@@ -287,6 +290,9 @@ public final class Baseline {
     if (in.hasMore()) {
       baseline.marked = (int) in.unsigned();
       baseline.backlog.readFrom(in);
+    }
+    if (in.hasMore()) {
+      baseline.labels.load(in.sized());
     }
     return baseline;
   }

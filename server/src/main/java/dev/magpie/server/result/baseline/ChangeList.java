@@ -1,5 +1,7 @@
 package dev.magpie.server.result.baseline;
 
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Change;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +33,22 @@ final class ChangeList {
     /** After the windows {@code [from, end)} have taught nothing. It may have begun among them. */
     Listed skipping(long from, long end) {
       return new Listed(change, skipped + end - Math.max(from, change.since()));
+    }
+
+    /** Without {@code skipped}. */
+    void writeTo(ByteSink out) {
+      out.text(change.kind()).text(change.name()).signed(change.since());
+      out.signed(Double.doubleToLongBits(change.usual()));
+      out.signed(Double.doubleToLongBits(change.now()));
+    }
+
+    static Change readChange(ByteSource in) {
+      return new Change(
+          in.text(),
+          in.text(),
+          in.signed(),
+          Double.longBitsToDouble(in.signed()),
+          Double.longBitsToDouble(in.signed()));
     }
   }
 
@@ -76,7 +94,8 @@ final class ChangeList {
     if (quality.teaches() && (window - since - skipped) * windowMs >= ACCEPTED_AFTER_MS) {
       return Verdict.ACCEPTED;
     }
-    double scale = kind.equals(Change.REGION_FAILING) ? 1e6 : 1;
+    double scale =
+        kind.equals(Change.REGION_FAILING) || kind.equals(Change.LABEL_FAILING) ? 1e6 : 1;
     Change change =
         new Change(
             kind, name, since, Math.rint(usual * scale) / scale, Math.rint(now * scale) / scale);
@@ -84,9 +103,9 @@ final class ChangeList {
     return Verdict.CHANGED;
   }
 
-  /** For a region of which the window says nothing. */
-  void repeatRegion(String name) {
-    Stream.of(Change.REGION_FAILING, Change.REGION_SILENT, Change.REGION_SLOW)
+  /** For a region or a label of which the window says nothing. */
+  void repeat(String name, String... kinds) {
+    Stream.of(kinds)
         .map(kind -> byKey.get(kind + name))
         .filter(Objects::nonNull)
         .forEach(found::add);

@@ -11,6 +11,7 @@ import dev.magpie.server.result.baseline.ChangeList.Verdict;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.counter.KeyCount;
+import dev.magpie.summary.latency.CountBounds;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,8 +30,6 @@ import java.util.TreeSet;
  */
 final class MerchantBaseline {
   // Multiples of the usual count.
-  private static final double SURGE_BEGINS = 3;
-  private static final double SURGE_LASTS = 2;
   private static final double VANISHING_BEGINS = 0.1;
   private static final double VANISHING_LASTS = 0.25;
 
@@ -124,31 +123,11 @@ final class MerchantBaseline {
     return tracked.getOrDefault(name, unlisted);
   }
 
-  /** A surge begins only if it would with the whole backlog taken from this merchant. */
   private Verdict judgeSurge(
       String name, KeyCount count, long events, WindowQuality quality, ChangeList changes) {
-    Average share = usualOf(name).share;
-    double now = (double) count.lower();
-    double own = quality.ownAmong(now);
-    double others = (double) (events - count.lower());
-    double expected = mostExpected(share.value(), others);
-    double missing = quality.missingFrom(others, (1 - share.value()) * total.value());
-    return changes.judge(
-        Change.MERCHANT_SURGED,
-        name,
-        share.value() * total.value(),
-        now,
-        now > SURGE_LASTS * expected,
-        () ->
-            (double) count.upper() + missing
-                > SURGE_LASTS * mostExpected(share.value(), quality.ownAmong(others)),
-        () ->
-            isSettled()
-                && own >= SURGE_BEGINS * expected
-                && share.rulesOut(own / events)
-                && Chance.isTooMany(
-                    own,
-                    1 + mostExpected(Chance.highestLikely(share.value(), share.weight()), others)));
+    CountBounds now = new CountBounds(count.lower(), count.upper());
+    return new UsualShare(usualOf(name).share, total, isSettled())
+        .judgeSurge(Change.MERCHANT_SURGED, name, now, events, quality, changes);
   }
 
   private Verdict judgeVanishing(
@@ -157,7 +136,7 @@ final class MerchantBaseline {
     double share = usual.share.value();
     double now = (double) count.upper();
     double alone = share * total.value();
-    double expected = Math.min(alone, beside(share, (double) (events - count.upper())));
+    double expected = Math.min(alone, UsualShare.beside(share, (double) (events - count.upper())));
     return changes.judge(
         Change.MERCHANT_VANISHED,
         name,
@@ -170,15 +149,6 @@ final class MerchantBaseline {
             usual.isSettled()
                 && now <= VANISHING_BEGINS * expected
                 && Chance.isTooFew(now, expected));
-  }
-
-  private double mostExpected(double share, double others) {
-    return Math.max(share * total.value(), beside(share, others));
-  }
-
-  /** The count that has this share beside so many events of others. */
-  private static double beside(double share, double others) {
-    return others * share / Math.max(1 - share, Float.MIN_NORMAL);
   }
 
   private void learn(Map<String, KeyCount> counts, double unlistedUpper, double events) {

@@ -12,6 +12,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.window.WindowCounts;
 import dev.magpie.server.group.window.WindowPart;
+import dev.magpie.server.result.baseline.LabelBaseline;
 import dev.magpie.server.result.fold.FoldLimits;
 import dev.magpie.server.result.fold.SecondRound;
 import dev.magpie.server.result.fold.SecondRound.Narrowed;
@@ -132,15 +133,17 @@ public final class Publisher {
     Arrays.fill(lossPassedMs, Long.MIN_VALUE / 2);
   }
 
-  public static void start(
+  public static CompletableFuture<LabelBaseline> start(
       Context context,
       Documents documents,
       OwnerTerm term,
       ResultFeed feed,
       Predicate<String> isRegion) {
+    CompletableFuture<LabelBaseline> labels = new CompletableFuture<>();
     term.after(
         Reservation.takeOver(context, documents, term),
-        reservation -> takeOverLog(context, term, reservation, feed, isRegion));
+        reservation -> takeOverLog(context, term, reservation, feed, isRegion, labels));
+    return labels;
   }
 
   private static void takeOverLog(
@@ -148,13 +151,15 @@ public final class Publisher {
       OwnerTerm term,
       Reservation reservation,
       ResultFeed feed,
-      Predicate<String> isRegion) {
+      Predicate<String> isRegion,
+      CompletableFuture<LabelBaseline> labels) {
     Runnable resume =
         () -> {
           Steps.note(context, "fenced", term.log());
           long window = context.firstWindow() + term.nextIndex() - 1;
           CompletableFuture<LoggedBaseline> baseline =
               LoggedBaseline.read(context, feed, window, isRegion);
+          baseline.thenAccept(usual -> labels.complete(usual.baseline().labels()));
           term.after(
               feed.headOf(window),
               last ->

@@ -7,7 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PartFoldTest {
-  private static final Scans.Part PART = new Scans.Part(0, new byte[1 << 20], new byte[0], null);
+  private static final Scans.Part PART =
+      new Scans.Part(0, new byte[1 << 20], new byte[0], null, null);
 
   private final QueryMemory memory = new QueryMemory(4 << 20);
   private final List<Runnable> heldBack = new ArrayList<>();

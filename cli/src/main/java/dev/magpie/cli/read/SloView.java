@@ -1,0 +1,79 @@
+package dev.magpie.cli.read;
+
+import static dev.magpie.cli.terminal.TextTable.number;
+import static java.util.stream.Collectors.joining;
+
+import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Slo;
+import dev.magpie.protocol.SloStatus;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Objectives as a person reads them. */
+final class SloView {
+  private static final int DECIMALS = 4;
+
+  private SloView() {}
+
+  static String render(Slo.All all) {
+    TextTable table = new TextTable("NAME", ">TARGET", ">UNDER", ">PERIOD", ">MERCHANTS", "WHERE");
+    for (Slo.Listed slo : all.slos()) {
+      table.add(
+          slo.name(),
+          percent(slo.target()),
+          limitOf(slo),
+          Durations.format(slo.periodMs()),
+          number(slo.listedMerchants()),
+          slo.where().entrySet().stream()
+              .map(one -> one.getKey() + "=" + String.join("|", one.getValue()))
+              .collect(joining(" ")));
+    }
+    return all.slos().isEmpty()
+        ? "There is no objective. See magpie slo set --help.\n"
+        : table.toString();
+  }
+
+  static String render(SloStatus status) {
+    Slo.Listed slo = Objects.requireNonNull(status.slo());
+    String lower = percent(status.good().lower(), RoundingMode.FLOOR);
+    String upper = percent(status.good().upper(), RoundingMode.CEILING);
+    boolean isExact = status.badEvents().lower() == status.badEvents().upper();
+    return RollupView.heading(
+            status.from(), status.to(), status.startMs(), status.endMs(), status.lacks())
+        + RollupView.late(status.lateEvents(), status.lateEventsExact())
+        + ResultView.sampled(status.sampledEvents())
+        + String.format(
+            Locale.ROOT,
+            "%s%s: %s\n%s good of %s requests; the target is %s within %s\n"
+                + "%s bad (%s slow, %s failed), a burn rate of %.2f, %.1f%% of the budget left\n",
+            slo.name(),
+            status.merchant() == null ? "" : " for " + TextTable.printable(status.merchant()),
+            Terminal.OUT.verdict(
+                status.verdict().equals(SloStatus.MET), status.verdict(), status.verdict()),
+            isExact ? lower : lower + ".." + upper,
+            BreakdownView.count(status.events()),
+            percent(slo.target()),
+            limitOf(slo),
+            BreakdownView.count(status.badEvents()),
+            number(status.slowEvents()),
+            number(status.failedEvents()),
+            status.burn(),
+            100 * status.budgetLeft());
+  }
+
+  private static String limitOf(Slo.Listed slo) {
+    return BigDecimal.valueOf(slo.underUs(), 3).stripTrailingZeros().toPlainString() + "ms";
+  }
+
+  private static String percent(double share, RoundingMode rounding) {
+    return percent(BigDecimal.valueOf(share).setScale(DECIMALS + 2, rounding));
+  }
+
+  private static String percent(BigDecimal share) {
+    return share.movePointRight(2).stripTrailingZeros().toPlainString() + "%";
+  }
+}

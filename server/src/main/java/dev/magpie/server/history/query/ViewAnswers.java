@@ -1,0 +1,132 @@
+package dev.magpie.server.history.query;
+
+import dev.magpie.protocol.Amounts;
+import dev.magpie.protocol.Bounds;
+import dev.magpie.protocol.BreakdownAnswer;
+import dev.magpie.protocol.BreakdownQuestion;
+import dev.magpie.protocol.RangeFacts;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.SloStatus;
+import dev.magpie.server.history.rollup.LatencyQuestion;
+import dev.magpie.server.history.rollup.WindowRuns;
+import dev.magpie.server.result.publish.Results;
+import dev.magpie.summary.latency.CountBounds;
+import dev.magpie.summary.view.Breakdown;
+import dev.magpie.summary.view.Selection;
+import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Gives what a view has counted the shapes of the API. */
+public final class ViewAnswers {
+  private ViewAnswers() {}
+
+  /** What a scan records of the events that have passed its filter. */
+  static View scanned(List<String> by) {
+    return View.of(new Selection(by, Map.of())).withRows(BreakdownQuestion.MAX_ROWS);
+  }
+
+  /** Refuses a range of which no event is left. */
+  static BreakdownAnswer ofScan(
+      RangeFacts range,
+      BreakdownQuestion question,
+      ViewSummaries found,
+      LatencyQuestion latencies) {
+    String advice = range.lacks(Missing.EXPIRED) ? question.advice() : null;
+    question.refuseIfExpired(range.windows(), range.missing());
+    // The scan knows its gaps. Its parts are filed under any windows, also outside the range.
+    View view = scanned(question.by());
+    Breakdown rows =
+        found.breakdown(view, view.selection(), Long.MIN_VALUE, Long.MAX_VALUE, qsOf(latencies));
+    return BreakdownAnswer.of(range, null, advice, tableOf(question, rows, latencies));
+  }
+
+  /** The summaries must be those of the range, and the view must fit. */
+  public static BreakdownAnswer ofView(
+      RangeFacts range,
+      BreakdownQuestion question,
+      String name,
+      View view,
+      ViewSummaries kept,
+      LatencyQuestion latencies) {
+    Selection asked = selectionOf(question);
+    Breakdown rows = kept.breakdown(view, asked, range.from(), range.to(), qsOf(latencies));
+    RangeFacts told = range.ofView(missingIn(rows), !asked.where().isEmpty());
+    return BreakdownAnswer.of(told, name, null, tableOf(question, rows, latencies));
+  }
+
+  public static Selection selectionOf(BreakdownQuestion question) {
+    return new Selection(question.by(), question.filter().conditions());
+  }
+
+  /** Of an objective's view, for all its events or for a listed merchant. That may be empty. */
+  public static SloStatus.Counts countsOf(
+      ViewSummaries kept, View view, String merchant, long from, long to) {
+    Selection all = new Selection(List.of(), view.selection().where());
+    Breakdown found =
+        kept.breakdown(
+            view,
+            merchant.isEmpty() ? all : all.where(Selection.MERCHANT, Set.of(merchant)),
+            from,
+            to);
+    Breakdown.Row row = found.rows().isEmpty() ? null : found.rows().get(0);
+    return row == null
+        ? new SloStatus.Counts(0, 0, 0, 0, missingIn(found))
+        : new SloStatus.Counts(
+            row.events().lower(),
+            row.badEvents(),
+            row.slowEvents(),
+            row.failedEvents().lower(),
+            missingIn(found));
+  }
+
+  private static List<Missing> missingIn(Breakdown found) {
+    return found.gaps().stream()
+        .map(
+            gap ->
+                new Missing(
+                    gap.from(),
+                    gap.to(),
+                    WindowRuns.reasonOf(gap),
+                    gap.shards().stream().boxed().toList()))
+        .toList();
+  }
+
+  private static double[] qsOf(LatencyQuestion latencies) {
+    return latencies.quantiles().stream().mapToDouble(q -> q).toArray();
+  }
+
+  private static BreakdownAnswer.Table tableOf(
+      BreakdownQuestion question, Breakdown found, LatencyQuestion latencies) {
+    double[] qs = qsOf(latencies);
+    List<BreakdownAnswer.Row> rows = found.rows().stream().map(row -> rowOf(row, qs)).toList();
+    return new BreakdownAnswer.Table(
+            question.by(), boundsOf(found.events()), rows, found.unlistedUpper())
+        .top(question.top());
+  }
+
+  private static BreakdownAnswer.Row rowOf(Breakdown.Row row, double[] qs) {
+    return new BreakdownAnswer.Row(
+        row.labels(),
+        boundsOf(row.events()),
+        boundsOf(row.failedEvents()),
+        IntStream.range(0, qs.length)
+            .mapToObj(i -> Results.percentileOf(qs[i], row.percentiles().get(i)))
+            .toList(),
+        row.amounts().stream()
+            .map(one -> new Amounts(one.unit(), sumOf(one.sum()), sumOf(one.failedSum())))
+            .toList(),
+        row.unlistedUnitUpper());
+  }
+
+  private static Bounds boundsOf(CountBounds count) {
+    return new Bounds(count.lower(), count.upper());
+  }
+
+  private static Amounts.Sum sumOf(Breakdown.SumBounds sum) {
+    return new Amounts.Sum(sum.lower(), sum.upper());
+  }
+}
