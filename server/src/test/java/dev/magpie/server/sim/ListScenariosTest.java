@@ -273,6 +273,21 @@ class ListScenariosTest {
   }
 
   @Test
+  void theFewBusyMerchantsInAFloodGetAListAndKeepIt() {
+    World world = new World(8);
+    world.addAudience("a");
+    Scheduler dice = world.scheduler;
+    world.senders.forEach(
+        one -> one.merchants = () -> dice.chance(0.012) ? 0 : dice.between(1000, 1L << 50));
+    world.await("all have a list", 6, () -> world.allHave("-0"));
+    world.scheduler.runFor(12 * WINDOW_MS);
+
+    assertThat(world.live()).hasSize(1);
+    assertThat(world.sim.model.listsEver).hasSize(1);
+    world.finish();
+  }
+
+  @Test
   void aListThatCoversLittleIsNoReasonToWaitLongForABetterOne() {
     World world = new World(7);
     world.addAudience("a");

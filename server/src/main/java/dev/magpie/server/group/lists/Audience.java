@@ -12,7 +12,6 @@ final class Audience {
   private static final int PROBE_STRIDE = 64;
 
   // See Coverage.worth. Only a good list shows by its loss that the traffic has changed.
-  private static final double LEAST_WORTH = 0.015;
   private static final double GOOD_WORTH = 0.5;
   private static final double LOSS_FOR_TRIAL = 0.10;
 
@@ -65,16 +64,20 @@ final class Audience {
   void noteTrial(double worth, long eventsInWindow) {
     bestWorth = worth;
     triedEvents = eventsInWindow;
-    uselessWindows = worth > LEAST_WORTH ? 0 : uselessWindows;
+    uselessWindows = isUseful(worth) ? 0 : uselessWindows;
     // The traffic may have shifted between the sample and the test, so the first pauses are short.
     windowsToTrial = worth > GOOD_WORTH ? TRIAL_PAUSE : Math.min(++poorTrials, POOR_TRIAL_PAUSE);
+  }
+
+  private boolean isUseful(double worth) {
+    return worth > probe.price(0) / 2;
   }
 
   /** Returns whether its list is still worth having. */
   boolean endWindow() {
     double worth = probe.worth(events);
     bestWorth = Math.max(bestWorth, worth);
-    uselessWindows = worth > LEAST_WORTH ? 0 : uselessWindows + 1;
+    uselessWindows = isUseful(worth) ? 0 : uselessWindows + 1;
     boolean changed = worth < bestWorth - LOSS_FOR_TRIAL || events > GROWTH_FOR_TRIAL * triedEvents;
     poorTrials = changed ? 0 : poorTrials;
     windowsToTrial = changed ? 0 : windowsToTrial - 1;

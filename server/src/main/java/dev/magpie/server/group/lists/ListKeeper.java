@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class ListKeeper {
   private static final int MAX_AUDIENCES = 4;
 
-  /** See {@link Coverage#worth}. Each sender must be sent a new list. */
-  private static final double GAIN_FOR_NEW_LIST = 0.03;
-
   /**
    * A trial costs more than counting does, so in the long run it gets about this part of the time.
    */
@@ -160,8 +157,8 @@ public final class ListKeeper {
             + TRIAL_SHARE * Math.min(windowMs, nowMs - ending.beganMs);
     Audience audience = ending.audience;
     long events = ending.eventsInWindow(nowMs);
-    double worth = ending.present.worth(events);
-    if (candidate.worth(events) >= Math.max(0, worth) + GAIN_FOR_NEW_LIST) {
+    double worth = Math.max(0, ending.present.worth(events));
+    if (candidate.worth(events) >= worth + candidate.price(worth)) {
       worth = candidate.worth(events);
       Audience ousted = hasList(audience) ? null : leastOfAFullHouse();
       next.removeIf(live -> ousted != null && live.audience().equals(ousted.name));
