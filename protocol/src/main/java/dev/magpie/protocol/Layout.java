@@ -100,7 +100,8 @@ public record Layout(long windowMs, int shards, int spread, int groups) {
   }
 
   private static int bucket(long hash, int buckets) {
-    return (int) (hash >>> 33) % buckets;
+    int value = (int) (hash >>> 33);
+    return (buckets & (buckets - 1)) == 0 ? value & (buckets - 1) : value % buckets;
   }
 
   private static void require(boolean condition, String rule) {

@@ -21,6 +21,9 @@ public final class CountQueue {
   private long[] words = NONE;
   private int used;
 
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
+  private long fetched;
+
   public CountQueue(CounterTable table) {
     this.table = table;
   }
@@ -36,6 +39,17 @@ public final class CountQueue {
     if (used >= FULL_WORDS) {
       drain();
     }
+  }
+
+  /** Reads the cache lines in which so many more keys of the usual length will lie. */
+  void fetchRoomFor(int keys) {
+    int line = KeyStore.CACHE_LINE_BYTES / Long.BYTES;
+    int end = Math.min(words.length, used + KeyWords.HEAD_WORDS * keys + line - 1);
+    long sum = 0;
+    for (int at = used; at < end; at += line) {
+      sum += words[at];
+    }
+    fetched = sum;
   }
 
   /** Brings the table up to date, and gives up the array. */

@@ -44,6 +44,27 @@ public final class RowCounts {
   }
 
   /**
+   * Has the effect of adding each key in turn, unless it has no events. The queues' next lines have
+   * left the cache, and are fetched together, where writes would wait for one after the other.
+   *
+   * @param keys for each, its offset in the text times 256, plus its length
+   * @param spare working memory for as many
+   */
+  public void addAll(byte[] text, int[] keys, int[] events, int size, int[] spare) {
+    for (int i = 0; i < size; i++) {
+      spare[i] = placement.columnOf(text, keys[i] >>> Byte.SIZE, keys[i] & 0xFF) - firstColumn;
+    }
+    for (int i = 0; i < queues.length && size >= queues.length; i++) {
+      queues[i].fetchRoomFor(1 + 3 * size / (2 * queues.length));
+    }
+    for (int i = 0; i < size; i++) {
+      if (events[i] > 0) {
+        queues[spare[i]].add(text, keys[i] >>> Byte.SIZE, keys[i] & 0xFF, events[i]);
+      }
+    }
+  }
+
+  /**
    * Counts an event for each of these ranks, and pins the list if it is new. A rank beyond the list
    * counts for nothing.
    */

@@ -10,9 +10,6 @@ import java.util.function.ToLongFunction;
 
 /** Records the latencies and flags of those events of one batch that count in one window. */
 final class BatchTally {
-  /** In place of a latency that the home region must not get. */
-  private static final int ELSEWHERE = -1;
-
   private final RegionTallies window;
   private final BatchView batch;
   private final DecodedEvents events;
@@ -32,7 +29,7 @@ final class BatchTally {
 
   /** Each region's recorder gets its values in the events' order. */
   Outcomes record(String source) {
-    int[] small = events.smallLatenciesUs();
+    int[] small = batch.counted() == events.size() ? events.smallLatenciesUs() : null;
     if (small != null) {
       addSmall(small);
     }
@@ -53,43 +50,41 @@ final class BatchTally {
   private void addSmall(int[] latenciesUs) {
     int size = events.size();
     int[] atHome = batch.memory.values(size);
-    System.arraycopy(latenciesUs, 0, atHome, 0, size);
-    for (int event = 0; batch.counted() < size && event < size; event++) {
-      atHome[event] = batch.counts(event) ? atHome[event] : ELSEWHERE;
-    }
     int[] roaming = events.roamingEvents();
     int[] regionOf = events.roamingRegions();
-    int left = batch.counted();
-    for (int i = 0, count = events.roamingCount(); i < count; i++) {
+    int count = 0;
+    int from = 0;
+    for (int i = 0, end = events.roamingCount(); i < end; i++) {
       int event = roaming[i];
-      if (atHome[event] != ELSEWHERE && regionOf[i] != events.homeRegion()) {
-        addOne(regionOf(regionOf[i]), event, atHome[event]);
-        atHome[event] = ELSEWHERE;
-        left--;
+      if (regionOf[i] != events.homeRegion()) {
+        addOne(regionOf(regionOf[i]), event, latenciesUs[event]);
+        System.arraycopy(latenciesUs, from, atHome, count, event - from);
+        count += event - from;
+        from = event + 1;
       }
     }
-    if (left > 0) {
-      addAtHome(regionOf(events.homeRegion()), atHome);
+    System.arraycopy(latenciesUs, from, atHome, count, size - from);
+    count += size - from;
+    if (count > 0) {
+      Region home = regionOf(events.homeRegion());
+      home.latencies().addAll(atHome, 0, count);
+      addSlowAtHome(latenciesUs, (int) Math.min(home.slowUs(), Integer.MAX_VALUE));
     }
   }
 
-  private void addAtHome(Region home, int[] latenciesUs) {
-    int[] slowEvents = batch.memory.indexes(events.size());
-    int slowUs = (int) Math.min(home.slowUs(), Integer.MAX_VALUE);
-    int slowCount = 0;
+  private void addSlowAtHome(int[] latenciesUs, int slowUs) {
+    int[] above = batch.memory.indexes(events.size());
     int count = 0;
     // A call in this loop would double its time.
     for (int event = 0, size = events.size(); event < size; event++) {
-      int latencyUs = latenciesUs[event];
-      if (latencyUs > slowUs) {
-        slowEvents[slowCount++] = event;
+      if (latenciesUs[event] > slowUs) {
+        above[count++] = event;
       }
-      latenciesUs[count] = latencyUs;
-      count += ~latencyUs >>> 31;
     }
-    home.latencies().addAll(latenciesUs, 0, count);
-    for (int i = 0; i < slowCount; i++) {
-      addSlow(slowEvents[i]);
+    for (int i = 0; i < count; i++) {
+      if (events.regions()[above[i]] == events.homeRegion()) {
+        addSlow(above[i]);
+      }
     }
   }
 

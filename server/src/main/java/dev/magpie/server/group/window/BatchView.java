@@ -63,13 +63,7 @@ final class BatchView {
         counts[merchants[i] - DecodedEvents.OWN]++;
       }
     }
-    byte[] bytes = events.ownBytes();
-    int[] names = events.ownNames();
-    for (int name = 0; name < own; name++) {
-      if (counts[name] > 0) {
-        row.add(bytes, Slice.offset(names[name]), Slice.length(names[name]), counts[name]);
-      }
-    }
+    row.addAll(events.ownBytes(), events.ownNames(), counts, own, memory.indexes(own));
   }
 
   void addMerchantTo(CountQueue queue, int event) {
