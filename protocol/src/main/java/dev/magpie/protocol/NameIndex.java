@@ -16,6 +16,9 @@ final class NameIndex {
   private final Map<String, Integer> regions;
   private final Map<Labels, Integer> tuples;
 
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
+  private int fetched;
+
   NameIndex(byte[] text, int[] names, List<String> regions, List<Labels> tuples) {
     this.text = text;
     this.names = names;
@@ -66,20 +69,35 @@ final class NameIndex {
   }
 
   /**
-   * Gives each merchant's rank, or -1. A search waits for three reads of memory in turn, so all
-   * searches take each step together, without a branch on its outcome, and their cache misses
-   * overlap. The few that the first slot does not settle are then made one by one.
+   * Gives each merchant's rank, or -1. A search waits for three reads of memory in turn. So all
+   * searches take each of them together, in a loop that does little else, and their cache misses
+   * overlap. Only a name that shares its hash's top with another is then searched by itself.
    *
    * @param spare working memory for as many
    */
   void findAll(byte[] bytes, int[] merchants, int[] hashes, int count, int[] ranks, int[] spare) {
     int mask = slots.length - 1;
     for (int i = 0; i < count; i++) {
-      ranks[i] = (slots[hashes[i] & mask] & RANK_MASK) - 1;
+      ranks[i] = slots[hashes[i] & mask];
+    }
+    for (int i = 0; i < count; i++) {
+      int hash = hashes[i];
+      int entry = ranks[i];
+      // Up to a slot that is empty or has the hash's top. One branch asks both.
+      for (int slot = hash + 1; Math.min(entry & RANK_MASK, (entry ^ hash) >>> RANK_BITS) != 0; ) {
+        entry = slots[slot++ & mask];
+      }
+      ranks[i] = (entry & RANK_MASK) - 1;
     }
     for (int i = 0; i < count; i++) {
       spare[i] = names[ranks[i] & ~(ranks[i] >> 31)];
     }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = Slice.offset(spare[i]);
+      sum += text[offset] + text[offset + Slice.length(spare[i]) - 1];
+    }
+    fetched = sum;
     int unsettled = 0;
     for (int i = 0; i < count; i++) {
       long difference = NameBytes.differenceOf(bytes, merchants[i], text, spare[i]);
