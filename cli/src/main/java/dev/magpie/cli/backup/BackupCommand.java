@@ -68,6 +68,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
         ResultCopier.copy(cluster, fetcher, backup, activity, last + 1);
         new SummaryCopier(cluster, fetcher, backup, activity, last + 1).copy();
+        backup.setViews(Definitions.of(cluster));
         held = backup.holdings();
         backup.removeIf(held::canDoWithout);
       }

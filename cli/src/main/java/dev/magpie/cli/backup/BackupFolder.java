@@ -13,8 +13,10 @@ import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.StoredSummary.Shape;
+import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.engine.metadata.DurableFiles;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.view.SummaryWithViews;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -62,13 +64,15 @@ final class BackupFolder {
    * Clusters before 0.3.0 tell no id, and those before 0.4 give no summaries.
    *
    * @param finished whether any run of the backup has got all that it asked for
+   * @param views the views and objectives that were defined at its last run
    */
   record Contents(
       @Nullable String clusterId,
       long windowMs,
       @Nullable Shape shape,
       List<Part> parts,
-      boolean finished) {}
+      boolean finished,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ViewDefinition> views) {}
 
   /**
    * @param gaps by the checksum of a file of summaries, the windows that it names as missing. That
@@ -112,7 +116,7 @@ final class BackupFolder {
               .formatted(folder, MANIFEST));
     }
     BackupFolder backup =
-        new BackupFolder(folder, new Contents(clusterId, windowMs, null, List.of(), false));
+        new BackupFolder(folder, new Contents(clusterId, windowMs, null, List.of(), false, null));
     backup.writeManifest();
     return backup;
   }
@@ -268,6 +272,14 @@ final class BackupFolder {
     update(contents.shape(), contents.parts(), true);
   }
 
+  void setViews(List<ViewDefinition> views) throws IOException {
+    Contents old = contents;
+    contents =
+        new Contents(
+            old.clusterId(), old.windowMs(), old.shape(), old.parts(), old.finished(), views);
+    writeManifest();
+  }
+
   void setShape(Shape shape) throws IOException {
     update(shape, contents.parts(), contents.finished());
   }
@@ -291,7 +303,9 @@ final class BackupFolder {
 
   private void update(@Nullable Shape shape, List<Part> parts, boolean finished)
       throws IOException {
-    contents = new Contents(contents.clusterId(), contents.windowMs(), shape, parts, finished);
+    contents =
+        new Contents(
+            contents.clusterId(), contents.windowMs(), shape, parts, finished, contents.views());
     writeManifest();
   }
 
@@ -301,7 +315,11 @@ final class BackupFolder {
   }
 
   RangeSummary summaryAt(Part part, long window) throws IOException {
-    return RangeSummary.fromBytes(Base64.getDecoder().decode(lineAt(part, window)));
+    return pieceAt(part, window).summary();
+  }
+
+  SummaryWithViews pieceAt(Part part, long window) throws IOException {
+    return SummaryWithViews.fromBytes(Base64.getDecoder().decode(lineAt(part, window)));
   }
 
   private List<String> linesOf(Part part) throws IOException {

@@ -18,6 +18,7 @@ import dev.magpie.server.history.restore.PackedResults;
 import dev.magpie.server.result.publish.SummaryWriter;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.view.SummaryWithViews;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ import java.util.stream.LongStream;
 /** Makes the pieces that {@link RestorePlanner} planned from a backup's lines. */
 final class PieceReader {
   private interface Source {
-    RangeSummary summaryOf(Range<Long> windows) throws IOException;
+    SummaryWithViews summaryOf(Range<Long> windows) throws IOException;
   }
 
   private static final int FOLDED_AT_ONCE = 8;
@@ -73,14 +74,14 @@ final class PieceReader {
   }
 
   /** For one of {@link Holdings#hourSpans}: the history's lines, and the windows that they lack. */
-  RangeSummary ofHour(Range<Long> span) throws IOException {
-    List<RangeSummary> parts = new ArrayList<>();
+  SummaryWithViews ofHour(Range<Long> span) throws IOException {
+    List<SummaryWithViews> parts = new ArrayList<>();
     RangeSet<Long> single = TreeRangeSet.create(held.summarySpans().subRangeSet(span));
     for (HourLine line : held.bestHourLinesAt(span.lowerEndpoint())) {
       if (span.encloses(line.span())) {
         parts.add(
             backup
-                .summaryAt(line.file(), line.span().lowerEndpoint())
+                .pieceAt(line.file(), line.span().lowerEndpoint())
                 .withoutIdleWindowsFrom(line.span().upperEndpoint()));
         single.removeAll(line.covered());
         single.removeAll(minus(line.span(), held.covered(Kind.SUMMARIES)));
@@ -89,7 +90,8 @@ final class PieceReader {
     for (Range<Long> windows : single.asRanges()) {
       parts.add(ofWindows(windows));
     }
-    return SummaryWriter.fit(RangeSummary.interleave(parts, settings));
+    return SummaryWithViews.of(
+        SummaryWriter.fit(RangeSummary.interleave(summariesOf(parts), settings)), parts);
   }
 
   /** How many events the pieces of this whole hour have. */
@@ -101,37 +103,42 @@ final class PieceReader {
       single.removeAll(line.covered());
     }
     for (Range<Long> windows : single.asRanges()) {
-      events += ofWindows(windows).events();
+      events += ofWindows(windows).summary().events();
     }
     return events;
   }
 
-  private RangeSummary ofHours(Range<Long> span) throws IOException {
+  private SummaryWithViews ofHours(Range<Long> span) throws IOException {
     return fold(
         WindowSets.hoursOf(ImmutableRangeSet.of(span), held.windowMs()),
         hour -> ofHour(hour.intersection(span)));
   }
 
-  private RangeSummary ofWindows(Range<Long> span) throws IOException {
+  private SummaryWithViews ofWindows(Range<Long> span) throws IOException {
     return fold(
         LongStream.range(span.lowerEndpoint(), span.upperEndpoint())
             .mapToObj(WindowSets::spanOf)
             .toList(),
         one -> {
           Part file = held.fileOf(Kind.SUMMARIES, one.lowerEndpoint());
-          return backup.summaryAt(file, one.lowerEndpoint());
+          return backup.pieceAt(file, one.lowerEndpoint());
         });
   }
 
-  private RangeSummary fold(List<Range<Long>> ranges, Source source) throws IOException {
+  private SummaryWithViews fold(List<Range<Long>> ranges, Source source) throws IOException {
     if (ranges.size() == 1) {
       return source.summaryOf(ranges.get(0));
     }
-    List<RangeSummary> parts = new ArrayList<>();
+    List<SummaryWithViews> parts = new ArrayList<>();
     for (List<Range<Long>> some :
         Lists.partition(ranges, (ranges.size() - 1) / FOLDED_AT_ONCE + 1)) {
       parts.add(fold(some, source));
     }
-    return SummaryWriter.fit(RangeSummary.fold(parts, settings));
+    return SummaryWithViews.of(
+        SummaryWriter.fit(RangeSummary.fold(summariesOf(parts), settings)), parts);
+  }
+
+  private static List<RangeSummary> summariesOf(List<SummaryWithViews> parts) {
+    return parts.stream().map(SummaryWithViews::summary).toList();
   }
 }

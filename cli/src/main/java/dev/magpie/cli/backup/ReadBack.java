@@ -9,7 +9,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.StoredSummary;
-import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.view.SummaryWithViews;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -66,7 +66,8 @@ final class ReadBack {
       StoredSummary answer, Range<Long> hour, boolean shared, Holdings held, PieceReader pieces)
       throws IOException {
     long sent = pieces.eventsOf(hour);
-    long served = RangeSummary.fromBytes(Objects.requireNonNull(answer.summary())).events();
+    long served =
+        SummaryWithViews.fromBytes(Objects.requireNonNull(answer.summary())).summary().events();
     if (shared ? served < sent : served != sent) {
       throw new IOException(
           "the cluster gives %,d events, and not %,d, for %s"

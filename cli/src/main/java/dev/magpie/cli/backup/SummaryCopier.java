@@ -23,7 +23,7 @@ import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.history.rollup.Hours;
 import dev.magpie.server.result.publish.SummaryWriter;
-import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.view.SummaryWithViews;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;
@@ -158,7 +158,7 @@ final class SummaryCopier {
         && fetcher
             .peek(summaryOf(hour))
             .map(StoredSummary::summary)
-            .filter(bytes -> RangeSummary.fromBytes(bytes).events() == 0)
+            .filter(bytes -> SummaryWithViews.fromBytes(bytes).summary().events() == 0)
             .isPresent();
   }
 

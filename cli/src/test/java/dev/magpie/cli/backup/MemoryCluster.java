@@ -23,14 +23,18 @@ import dev.magpie.server.contracts.cluster.Directory;
 import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Ownership;
+import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.group.owner.Groups;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.history.views.Views;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.server.result.publish.ScriptedPublisher;
 import dev.magpie.server.result.publish.SummaryWriter;
@@ -39,6 +43,10 @@ import dev.magpie.summary.Failures;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.view.Breakdown;
+import dev.magpie.summary.view.Selection;
+import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -53,9 +61,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
@@ -88,6 +98,9 @@ final class MemoryCluster implements AutoCloseable {
   /** As a proxy does that does not know their path. */
   volatile boolean hidesSummaries;
 
+  /** Folds a window's views, once {@link ScriptedPublisher#beginViews} has been called. */
+  volatile LongFunction<ViewSummaries> fold = window -> ViewSummaries.NONE;
+
   private final HurriedLoop loop = new HurriedLoop();
   private final EventLoops sockets = EventLoops.unpaced("memory-cluster", 1);
   private final Map<Object, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
@@ -97,6 +110,7 @@ final class MemoryCluster implements AutoCloseable {
   private volatile RestoredPast past;
   private volatile Rollups rollups;
   private volatile Restores restores;
+  private volatile Views views;
 
   MemoryCluster(long windowMs, long firstWindow, long retentionMs) throws IOException {
     this(
@@ -172,6 +186,12 @@ final class MemoryCluster implements AutoCloseable {
       restores = new Restores(context, stores.documents, feed);
       OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, stores.nextEpoch(), loop);
       rollups.accompany(term);
+      term.takeOver(stores.logs, term::beginServing);
+      new ViewArchivist(rollups.views(), term, this::viewsOf, (window, stored) -> {}).start();
+      RegionRegistry none = Reflection.newProxy(RegionRegistry.class, (proxy, m, given) -> null);
+      Groups groups = new Groups(context, loop, none, feed::latest, () -> true, feed::slowLimits);
+      views =
+          new Views(context, 1, stores.documents, loop, feed, groups, rollups, new Loans(1L << 30));
       restores.accompany(term, rollups::hasRestoredHistoryExpired);
       settle();
     }
@@ -186,6 +206,18 @@ final class MemoryCluster implements AutoCloseable {
   /** Long enough to open a log, or to read a document again. */
   void settle() {
     loop.runFor(3000);
+  }
+
+  private CompletableFuture<ViewSummaries> viewsOf(long window) {
+    return completedFuture(fold.apply(window));
+  }
+
+  /** The built-in view's answer. */
+  Breakdown breakdown(Selection question, long from, long to) {
+    return views
+        .summaryOf(from, to, List.of(View.LABELS))
+        .join()
+        .breakdown(View.LABELS, question, from, to);
   }
 
   long next() {
@@ -294,7 +326,8 @@ final class MemoryCluster implements AutoCloseable {
     Backend.Published published = new Backend.Published(past.oldestResult(), feed.latest());
     return switch (method) {
       case "clusterId" -> id;
-      case "generation", "timeMs" -> 0L;
+      case "generation" -> 0L;
+      case "timeMs" -> context.layout().startOf(next());
       case "clock" -> context.clock();
       case "confirmedTimeMs" -> OptionalLong.of(0);
       case "layout" -> context.layout();
@@ -310,6 +343,7 @@ final class MemoryCluster implements AutoCloseable {
         yield rollups;
       }
       case "restores" -> restores;
+      case "views" -> views;
       case "status" ->
           completedFuture(
               new ClusterStatus(

@@ -137,6 +137,7 @@ final class MemoryStores {
     }
     return switch (method) {
       case "start" -> (long) log.entries.size();
+      case "copies" -> 3;
       case "confirmEnd" -> completedFuture((long) log.entries.size());
       case "hasRoom" -> true;
       case "append" ->

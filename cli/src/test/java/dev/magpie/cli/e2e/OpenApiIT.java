@@ -108,6 +108,11 @@ class OpenApiIT {
     caller.call(400, "PUT", "/v1/slos/quick", "{}");
     caller.until(200, "DELETE", "/v1/slos/gone");
     caller.until(404, "DELETE", "/v1/slos/gone");
+    caller.call(200, "PUT", "/v1/views/a", "{\"name\":\"a\",\"by\":[\"status\"]}");
+    caller.call(400, "PUT", "/v1/views/a", "{\"name\":\"a\",\"by\":[\"Status\"]}");
+    caller.call(200, "GET", "/v1/views");
+    caller.call(200, "DELETE", "/v1/views/a");
+    caller.call(404, "DELETE", "/v1/views/a");
     return rig.now();
   }
 

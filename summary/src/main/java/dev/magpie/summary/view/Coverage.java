@@ -105,6 +105,22 @@ record Coverage(List<Run> runs) {
     return List.copyOf(gaps);
   }
 
+  /** Whether both have something of the same window. */
+  boolean meets(Coverage other) {
+    return runs.stream()
+        .anyMatch(
+            run -> other.runs.stream().anyMatch(it -> it.from <= run.to && run.from <= it.to));
+  }
+
+  /** It may have no runs. */
+  Coverage below(long end) {
+    return new Coverage(
+        runs.stream()
+            .filter(run -> run.from < end)
+            .map(run -> new Run(run.from, Math.min(run.to, end - 1), run.shards, run.allShards))
+            .toList());
+  }
+
   /** How many windows it holds, where one that lacks shards counts in part. */
   double windows() {
     return runs.stream()

@@ -40,6 +40,50 @@ public final class ViewSummaries {
             .toList());
   }
 
+  /** Of windows without a labelled event, in any layout. */
+  public static ViewSummaries unlabelled(long from, long to) {
+    return empty(List.of(View.LABELS), from, to, ShardSet.of(0), 1);
+  }
+
+  /**
+   * Like {@link #merge}, but a part's view is left out if an earlier one has any of its windows.
+   */
+  static ViewSummaries interleave(List<ViewSummaries> parts) {
+    List<ViewSummary> apart = new ArrayList<>();
+    for (ViewSummaries part : parts) {
+      for (ViewSummary view : part.views) {
+        if (apart.stream()
+            .noneMatch(kept -> kept.id() == view.id() && kept.coverage().meets(view.coverage()))) {
+          apart.add(view);
+        }
+      }
+    }
+    return merge(List.of(new ViewSummaries(apart)));
+  }
+
+  /** The caller knows that those windows have no events. */
+  ViewSummaries withoutIdleWindowsFrom(long end) {
+    return new ViewSummaries(
+        views.stream()
+            .map(
+                view ->
+                    new ViewSummary(
+                        view.id(),
+                        view.rows(),
+                        view.width(),
+                        view.coverage().below(end),
+                        view.tallies()))
+            .filter(view -> !view.coverage().runs().isEmpty())
+            .toList());
+  }
+
+  /** Whether it has no window outside of these. */
+  public boolean liesWithin(long from, long to) {
+    return views.stream()
+        .flatMap(view -> view.coverage().runs().stream())
+        .allMatch(run -> from <= run.from() && run.to() <= to);
+  }
+
   /**
    * Joins any shards of any windows. The order of the parts does not matter.
    *

@@ -15,6 +15,7 @@ public final class ScriptedPublisher {
   private Expired expired;
   private long latest;
   private boolean keepsWhileIdle;
+  private long viewsFrom = ResultFeed.NO_VIEWS;
 
   public ScriptedPublisher(long windowMs, long firstWindow, long retentionMs) {
     this.windowMs = windowMs;
@@ -26,6 +27,11 @@ public final class ScriptedPublisher {
   /** As {@link ResultExpiry} does. Otherwise summaries expire by time alone, as in 0.4. */
   public void keepSummariesWhileIdle() {
     keepsWhileIdle = true;
+  }
+
+  /** From the next window on. */
+  public void beginViews() {
+    viewsFrom = next();
   }
 
   public long next() {
@@ -64,6 +70,7 @@ public final class ScriptedPublisher {
 
   /** Call it once the entries are in the log. */
   public void tell(ResultFeed feed) {
+    feed.learnViewsFrom(viewsFrom);
     feed.learnFromLog(latest, null, expired);
   }
 }

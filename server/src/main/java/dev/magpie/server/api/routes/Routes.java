@@ -139,6 +139,7 @@ public final class Routes {
     router.admin("POST", "/v1/upgrade/finalize", (request, none) -> finalizeUpgrade());
     router.admin("PUT", "/v1/voters/*", this::replaceVoter);
     RestoreRoutes.addTo(router, backend, workers);
+    new ViewRoutes(backend, workers).addTo(router);
   }
 
   private void forAnyone() {

@@ -12,6 +12,7 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.view.SummaryWithViews;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,8 +95,10 @@ record PieceEntry(boolean results, long from, long windows, byte[] bytes) {
   }
 
   private static PieceEntry ofSummary(byte[] bytes, Context context) {
-    RangeSummary summary = RangeSummary.fromBytes(bytes);
-    if (summary.recordsLateEvents() && context.format() < Version.FORMAT) {
+    SummaryWithViews piece = SummaryWithViews.fromBytes(bytes);
+    RangeSummary summary = piece.summary();
+    if ((summary.recordsLateEvents() || piece.views() != null)
+        && context.format() < Version.FORMAT) {
       throw Refusal.conflict(
           "this backup is of a later format; run magpie upgrade --finalize first");
     }

@@ -16,6 +16,7 @@ import dev.magpie.server.history.restore.StoredRestore.Place;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.view.SummaryWithViews;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -190,7 +191,25 @@ public final class RestoredPast {
 
   /** The bytes of the views of one such part, or none. */
   public CompletableFuture<byte[]> viewsOf(long from, long end) {
-    return completedFuture(new byte[0]);
+    return placeOf(from, end - from)
+        .map(
+            place ->
+                Retry.within(
+                    PATIENCE_MS,
+                    loop,
+                    () ->
+                        read(place)
+                            .exceptionallyCompose(
+                                failure ->
+                                    ifTrimmed(place, end, failure)
+                                        .thenApply(gap -> Optional.empty()))))
+        .orElse(completedFuture(Optional.empty()))
+        .thenApplyAsync(
+            entry ->
+                entry
+                    .map(bytes -> SummaryWithViews.fromBytes(bytes).allViews().toBytes())
+                    .orElse(new byte[0]),
+            loop);
   }
 
   private Optional<Place> placeOf(long from, long windows) {
@@ -218,7 +237,7 @@ public final class RestoredPast {
   }
 
   private RangeSummary fitted(byte[] stored) {
-    return RangeSummary.fromBytes(stored).fittedTo(context.foldSettings());
+    return SummaryWithViews.fromBytes(stored).summary().fittedTo(context.foldSettings());
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.protocol.StoredSummary;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
@@ -177,7 +178,9 @@ public final class Rollups {
   }
 
   public CompletableFuture<Answer> summary(long from, long to) {
-    return ask(new Asked(Kind.SUMMARY, from, to, USUAL));
+    return ask(new Asked(Kind.SUMMARY, from, to, USUAL))
+        .thenCompose(answer -> views.addTo(Json.read(answer.json(), StoredSummary.class)))
+        .thenApply(stored -> Answer.of(stored, stored.missing(), List.of()));
   }
 
   /**

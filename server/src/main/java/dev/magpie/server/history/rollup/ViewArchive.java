@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.StoredSummary;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
@@ -17,8 +18,7 @@ import dev.magpie.server.contracts.runtime.Throttle;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.result.publish.LargeSummaries;
 import dev.magpie.server.result.publish.ResultFeed;
-import dev.magpie.summary.ShardSet;
-import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.SummaryWithViews;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +107,26 @@ public final class ViewArchive {
                     .thenCompose(stored -> readers.run(() -> fold(span, stored, wanted))));
   }
 
+  /** For a backup, which must not keep a gap that is about to be filled. */
+  CompletableFuture<StoredSummary> addTo(StoredSummary answer) {
+    byte[] summary = answer.summary();
+    if (summary == null || context.format() < Version.FORMAT) {
+      return completedFuture(answer);
+    }
+    WindowRuns span = spans.apply(answer.from(), answer.to());
+    return awaitStored(span.keptEnd())
+        .thenCompose(stored -> readers.run(() -> fold(span, stored, all -> all)))
+        .thenApply(
+            views ->
+                new StoredSummary(
+                    answer.from(),
+                    answer.to(),
+                    answer.missing(),
+                    SummaryWithViews.join(summary, views, answer.from(), answer.to())));
+  }
+
   /** Fails unless all windows below this one are stored in time. */
-  CompletableFuture<Stored> awaitStored(long below) {
+  private CompletableFuture<Stored> awaitStored(long below) {
     if (context.format() < Version.FORMAT) {
       return completedFuture(new Stored(below, Map.of()));
     }
@@ -138,11 +156,7 @@ public final class ViewArchive {
           RestoredRange.cut(run.keptFrom(), restoredEnd, at -> past.endOfPart(at, restoredEnd)));
       long from = Math.max(ownFrom, Math.min(stored.from, run.keptEnd()));
       if (ownFrom < from) {
-        int shards = context.layout().shards();
-        unlabelled.add(
-            wanted.apply(
-                ViewSummaries.empty(
-                    List.of(View.LABELS), ownFrom, from - 1, ShardSet.range(0, shards), shards)));
+        unlabelled.add(wanted.apply(ViewSummaries.unlabelled(ownFrom, from - 1)));
       }
       long end = Math.min(run.keptEnd(), stored.windowsBelow());
       if (from < end) {
