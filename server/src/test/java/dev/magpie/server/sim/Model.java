@@ -11,6 +11,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Receipt;
@@ -121,6 +122,7 @@ final class Model {
   long lastMarkedByRestore = Long.MIN_VALUE;
 
   private long allowedLeadMs;
+  private long viewsFrom = UNSAVED;
 
   private final Scheduler scheduler;
   private final Plan plan;
@@ -323,7 +325,7 @@ final class Model {
     if (log.equals(Context.RESULTS_LOG)) {
       in.signed(); // The window, which the result names too.
       if (version == 3) {
-        in.signed(); // The first window with views, which their readers see.
+        viewsFrom = in.signed();
       }
       skipStamp(in);
       in.signed(); // What has expired, which the readers see.
@@ -384,7 +386,10 @@ final class Model {
             ? groups.get(groupLogs.indexOf(log)).lastWindows
             : log.equals(Context.BLOCKS_LOG) ? blocks : summaries;
     for (long index = from; index < before; index++) {
-      long window = results ? firstWindow + index : lastWindows.get((int) index);
+      long window =
+          log.startsWith("view")
+              ? viewsFrom + (log.equals(Context.VIEWS_LOG) ? index : 7 * index)
+              : results ? firstWindow + index : lastWindows.get((int) index);
       scheduler.check(
           window == UNSAVED || hasOutlived(events ? log : Context.RESULTS_LOG, window, retentionMs),
           Promise.RETAINED,
@@ -702,7 +707,8 @@ final class Model {
       Event event = batch.events().get(i);
       int shard = layout.shardOf(id.source(), event.merchant());
       if (layout.groupOf(shard) == group) {
-        expected.add(event);
+        // The replays show whether its labels and amount were saved.
+        expected.add(event.describedBy(Labels.NONE, null));
         scheduler.check(batch.windows()[i] == UNSAVED, Promise.SAVED_ONCE, () -> id + " twice");
         long own = layout.windowOf(event.timeMs());
         long window = own < oldest || own > newest ? oldest : own;

@@ -59,6 +59,29 @@ class PlantedBugsTest {
                 SERVER + "result/fold/WindowCollector.java", "!covered.overlaps(shards)", "true"),
             new Edit(SUMMARY + "ShardSet.java", "if (overlaps(other))", "if (false)")),
         new Bug(
+            "a new owner trusts its views of a window that had begun",
+            List.of(Promise.VIEWS_HOLD),
+            new Edit(
+                SERVER + "group/state/GroupState.java", "begin(reached + 1,", "begin(reached,")),
+        new Bug(
+            "a view takes the events of a batch that count in another window",
+            List.of(Promise.VIEWS_HOLD),
+            new Edit(SERVER + "group/window/GroupViews.java", "leftOut.set(i);", "")),
+        new Bug(
+            "a new publisher forgets that views have begun",
+            List.of(Promise.VIEWS_HOLD, Promise.VIEWS_CATCH_UP),
+            new Edit(
+                SERVER + "result/publish/Publisher.java",
+                "last.viewsFrom();",
+                "ResultFeed.NO_VIEWS;")),
+        new Bug(
+            "asking a group for its views only once",
+            List.of(Promise.VIEWS_CATCH_UP),
+            new Edit(
+                SERVER + "history/views/ViewFold.java",
+                "PATIENCE_MS = 60_000",
+                "PATIENCE_MS = -1")),
+        new Bug(
             "recording a late event under the next window",
             List.of(Promise.LATE_EVENTS),
             new Edit(

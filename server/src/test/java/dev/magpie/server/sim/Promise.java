@@ -47,6 +47,10 @@ enum Promise {
    * short.
    */
   LATE_EVENTS,
+  /** A view counts just the saved events of the results' shards, outside the gaps that it names. */
+  VIEWS_HOLD,
+  /** Once faults stop, a view lacks only what its results lack, or what has expired. */
+  VIEWS_CATCH_UP,
   /** Nothing expires until it has been sealed, published and served for its retention. */
   RETAINED,
   /** A request fails only for reasons that the world gave it. */

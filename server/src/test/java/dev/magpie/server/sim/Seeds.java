@@ -81,7 +81,8 @@ public final class Seeds {
   static void silenceNodes() {
     // SLF4J starts under this lock, and hands out stand-ins to other threads meanwhile.
     synchronized (LoggerFactory.class) {
-      for (String part : new String[] {"failover", "result.publish", "engine.storage", "clock"}) {
+      for (String part :
+          new String[] {"failover", "result.publish", "history.views", "engine.storage", "clock"}) {
         ((Logger) LoggerFactory.getLogger("dev.magpie.server." + part)).setLevel(Level.OFF);
       }
     }

@@ -48,6 +48,7 @@ final class Source {
   private long settledBelow;
   private long tries;
   private boolean reusesNumbers;
+  private boolean labelled;
   private boolean mayBeTooLarge;
   private int buffered = Integer.MAX_VALUE;
   private long shortestRetryMs = 10;
@@ -89,6 +90,11 @@ final class Source {
   void dropFor(long ms) {
     dropsUntilMs = scheduler.nowMs() + ms;
     skip(1);
+  }
+
+  /** From now on most of its random events have labels. */
+  void sendLabels() {
+    labelled = true;
   }
 
   void saysWhatIsSettled() {
@@ -203,7 +209,7 @@ final class Source {
       events.add(
           new Event(timeMs, name, region, latencyUs, latencyUs % 11 == 0 || name.equals("m2")));
     }
-    send(events);
+    send(labelled ? events.stream().map(ViewJudge::described).toList() : events);
   }
 
   void send(List<Event> events) {
@@ -272,12 +278,13 @@ final class Source {
   private Batch encode(Sent batch, long settled) {
     BatchBuilder builder = new BatchBuilder();
     batch.events().forEach(builder::add);
+    boolean described = batch.events().stream().anyMatch(event -> !event.labels().isEmpty());
     boolean coded =
         tries++ % 3 > 0
             && builder.eventBytes() <= SHORT_ROW_BYTES * builder.size()
             && hosts.stream().allMatch(host -> host.format == Version.FORMAT);
     byte[] bytes =
-        coded
+        coded || described
             ? builder.toCoded(
                 batch.id(), settled, Batch.NO_STAMP, Batch.NO_WATERMARK, NameList.NONE, null)
             : builder.toBytes(batch.id(), settled);
