@@ -87,6 +87,7 @@ class ViewHistoryTest {
     publish(old, 2 * HOUR);
     old.backUpTo(folder);
     MemoryCluster heir = found(START + 2 * HOUR);
+    publish(heir, 1);
 
     heir.restoreFrom(folder);
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.server.history.views.ViewCatalog;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.magpie.protocol.Amount;
@@ -92,12 +93,12 @@ final class ViewJudge {
         core -> core.views().catalog().put(definition.from(core.context().currentWindow())),
         all -> {
           done[0] = true;
-          // A publisher that is cut off from the voters may go on for a moment.
-          long from = layout.windowOf(scheduler.timeOfDayMs()) + 1;
-          all.stream()
-              .filter(one -> one.definition().name().equals(definition.name()))
-              .flatMap(one -> one.views().stream())
-              .forEach(view -> asked.add(new Asked(view, view.selection(), from)));
+          for (ViewCatalog.Defined one : all) {
+            if (one.definition().name().equals(definition.name())) {
+              long from = Math.max(one.definition().fromWindow(), model.latest() + 1);
+              one.views().forEach(view -> asked.add(new Asked(view, view.selection(), from)));
+            }
+          }
         },
         this::checkRefusal);
   }

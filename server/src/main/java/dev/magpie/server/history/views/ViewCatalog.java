@@ -70,21 +70,22 @@ public final class ViewCatalog {
 
   /** With every change that was confirmed before the call; without voters, as last seen here. */
   public CompletableFuture<List<Defined>> list() {
-    return orKnown(latest.ask());
-  }
-
-  /** The same without a vote, so it may lag by a moment. */
-  CompletableFuture<List<Defined>> listCached() {
-    return orKnown(documents.readCached(NAME).thenApplyAsync(this::learn, loop));
-  }
-
-  private CompletableFuture<List<Defined>> orKnown(CompletableFuture<List<Defined>> read) {
     if (!hasRead) {
-      return Retry.refusing(read);
+      return Retry.refusing(latest());
     }
-    CompletableFuture<List<Defined>> answer = read.exceptionally(failure -> known);
+    CompletableFuture<List<Defined>> answer = latest().exceptionally(failure -> known);
     loop.schedule(READ_PATIENCE_MS, () -> answer.complete(known));
     return answer;
+  }
+
+  /** The same, but it fails without voters. */
+  CompletableFuture<List<Defined>> latest() {
+    return latest.ask();
+  }
+
+  /** Without a vote, so it may lag. */
+  CompletableFuture<List<Defined>> cached() {
+    return documents.readCached(NAME).thenApplyAsync(this::learn, loop);
   }
 
   /** From memory. The publisher and the owners of groups keep up once views have begun. */
@@ -98,7 +99,7 @@ public final class ViewCatalog {
 
   /** Those of the views with these ids that are still defined. */
   CompletableFuture<List<View>> find(List<Long> ids) {
-    return (Lists.transform(knownViews, View::id).equals(ids) ? completedFuture(known) : list())
+    return (Lists.transform(knownViews, View::id).equals(ids) ? completedFuture(known) : latest())
         .thenApply(all -> viewsOf(all).stream().filter(view -> ids.contains(view.id())).toList());
   }
 

@@ -64,6 +64,7 @@ final class ViewFold {
   private final ViewParts parts;
   // By group, since when it has owed a part to this node as the publisher.
   private final Map<Integer, Long> owedSinceMs = new ConcurrentHashMap<>();
+  private volatile long definedThrough = Long.MIN_VALUE;
 
   ViewFold(
       Context context,
@@ -83,22 +84,24 @@ final class ViewFold {
 
   /** One window at a time. After a failure, it may be asked for again. */
   CompletableFuture<ViewSummaries> fold(long window, OwnerTerm term) {
-    return completedFuture(window)
-        .thenCompose(same -> feed.read(window, window))
-        .thenCombine(catalog.listCached(), (json, all) -> Map.entry(json.get(0), all))
+    return definitionsFor(window)
+        .thenCompose(known -> feed.read(window, window))
         .thenComposeAsync(
-            read ->
-                fold(
-                    window,
-                    term,
-                    Json.read(read.getKey(), Head.class),
-                    ViewCatalog.viewsOf(read.getValue())),
+            json -> fold(window, term, Json.read(json.get(0), Head.class), catalog.knownViews()),
             context.compute())
         .exceptionallyCompose(
             failure ->
                 isGone(failure)
                     ? completedFuture(ViewSummaries.NONE)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A view that was confirmed before a result has that window. One vote serves a backlog. */
+  private CompletableFuture<?> definitionsFor(long window) {
+    long published = feed.latest();
+    return window <= definedThrough
+        ? completedFuture(null)
+        : catalog.latest().thenRun(() -> definedThrough = published);
   }
 
   private CompletableFuture<ViewSummaries> fold(

@@ -96,7 +96,15 @@ public final class Views {
 
   private void watchForDefinitions() {
     if (feed.viewsFrom() == ResultFeed.NO_VIEWS && context.format() >= Version.FORMAT) {
-      catalog.listCached().thenAccept(all -> feed.setViewsWanted(!all.isEmpty()));
+      catalog
+          .cached()
+          .thenAccept(
+              all ->
+                  feed.wantViewsFrom(
+                      all.stream()
+                          .mapToLong(one -> one.definition().fromWindow())
+                          .min()
+                          .orElse(ResultFeed.NO_VIEWS)));
     }
   }
 }

@@ -387,9 +387,12 @@ public final class Publisher {
     collector.missingGroups().stream()
         .filter(collector::hasLost)
         .forEach(group -> lossPassedMs[group] = loop.nowMs());
-    if (feed.viewsWanted() || parts.stream().anyMatch(WindowPart::labelled)) {
-      // A window early, since a view may have been defined just before that one's result.
-      viewsFrom = Math.min(viewsFrom, Math.max(context.firstWindow(), window - 1));
+    long wanted = feed.viewsWantedFrom();
+    if (viewsFrom == ResultFeed.NO_VIEWS
+        && (wanted <= window || parts.stream().anyMatch(WindowPart::labelled))) {
+      // A definition may be learnt late. A restored one is older than the cluster.
+      long earliest = Math.max(context.firstWindow(), window - LONG_BACKLOG);
+      viewsFrom = Math.max(earliest, Math.min(window, wanted));
     }
     folding = true;
     Steps.note(context, window, "gathered", term.log());

@@ -115,7 +115,7 @@ public final class ResultFeed {
   private volatile @Nullable Overflow overflow;
   private volatile List<String> waitingFor = List.of();
   private volatile long viewsFrom = NO_VIEWS;
-  private volatile boolean viewsWanted;
+  private volatile long viewsWantedFrom = NO_VIEWS;
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
@@ -176,13 +176,13 @@ public final class ResultFeed {
     viewsFrom = window;
   }
 
-  /** If so, views begin with the next result, even without labels. */
-  public void setViewsWanted(boolean wanted) {
-    viewsWanted = wanted;
+  /** Has views begin with the next result, even without labels. */
+  public void wantViewsFrom(long window) {
+    viewsWantedFrom = window;
   }
 
-  boolean viewsWanted() {
-    return viewsWanted;
+  long viewsWantedFrom() {
+    return viewsWantedFrom;
   }
 
   public SummaryHold summaryHold() {

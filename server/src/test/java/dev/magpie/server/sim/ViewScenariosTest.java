@@ -1,0 +1,91 @@
+package dev.magpie.server.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
+import dev.magpie.server.Context;
+import dev.magpie.summary.view.Selection;
+import dev.magpie.summary.view.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The random runs judge views under all faults. These are the cases that they do not draw. */
+@Tag("slow")
+class ViewScenariosTest {
+  @Test
+  void nothingIsStoredUntilTheFirstLabel() {
+    Simulation world = Scenario.settled(1, Plan.of(3, 1000, 8000));
+    ViewJudge judge = new ViewJudge(world);
+    List<String> written = new ArrayList<>();
+    world.model.onEntry = written::add;
+
+    world.scheduler.runFor(20_000);
+    judge.demandAll();
+    assertThat(written).contains(Context.RESULTS_LOG).noneMatch(log -> log.startsWith("view"));
+
+    world.sources.get(0).sendLabels();
+    world.scheduler.runFor(12_000);
+    judge.demandAll();
+    assertThat(written).contains(Context.VIEWS_LOG, Context.VIEW_BLOCKS_LOG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void resultsAreAsFreshAndViewsWholeWhenThePublisherFails(int fault) {
+    Simulation world = Scenario.settled(fault, Plan.of(4, 2000, 8000));
+    ViewJudge judge = new ViewJudge(world);
+    world.sources.forEach(Source::sendLabels);
+    judge.defineViews();
+    Scenario.assertCompleteFor(world, 10_000, Scenario.PROMPT_MS);
+
+    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), fault);
+
+    Scenario.assertCompleteFor(world, 15_000, Scenario.FRESH_MS);
+    judge.demandAll();
+  }
+
+  @Test
+  void aRequestIdRefusesNoEventAndSpoilsNoOtherLabel() {
+    Simulation world = Scenario.settled(1, Plan.of(3, 10_000, 8000));
+    ViewJudge judge = new ViewJudge(world);
+    world.scheduler.runFor(11_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = world.scheduler.timeOfDayMs();
+    long window = world.plan.layout().windowOf(nowMs);
+    Source source = new Source(world, "ids", "t", 0);
+    world.sources.add(source);
+    source.backOffFor(60_000);
+
+    for (int batch = 0; batch < 20; batch++) {
+      source.send(IntStream.range(5000 * batch, 5000 * batch + 5000).mapToObj(id -> withId(id, nowMs)).toList());
+      world.scheduler.runFor(300);
+      assertThat(source.isAnsweredUpTo(world.scheduler.nowMs())).isTrue();
+    }
+    Scenario.assertCompleteFor(world, 5000, Scenario.PROMPT_MS);
+
+    judge.demandAll();
+    judge.demand(
+        new ViewJudge.Asked(View.LABELS, Selection.of("request_id"), window),
+        window,
+        window,
+        answer -> {
+          assertThat(answer.events().upper()).isEqualTo(100_000);
+          assertThat(answer.rows()).hasSizeLessThanOrEqualTo(View.DEFAULT_ROWS);
+          assertThat(answer.unlistedUpper()).isBetween(1L, 100_000L / 500);
+        });
+  }
+
+  private static Event withId(int id, long timeMs) {
+    Event event = ViewJudge.described(new Event(timeMs, "m1", "eu", 1000 + id));
+    Map<String, String> labels = new HashMap<>(event.labels().asMap());
+    labels.put("request_id", "req-" + id);
+    return event.describedBy(Labels.of(labels), null);
+  }
+}
