@@ -1,6 +1,5 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.history.views.ViewCatalog;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.magpie.protocol.Amount;
@@ -10,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.Context;
+import dev.magpie.server.history.views.ViewCatalog;
 import dev.magpie.server.node.Core;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.latency.CountBounds;

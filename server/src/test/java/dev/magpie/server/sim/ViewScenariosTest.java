@@ -64,7 +64,10 @@ class ViewScenariosTest {
     source.backOffFor(60_000);
 
     for (int batch = 0; batch < 20; batch++) {
-      source.send(IntStream.range(5000 * batch, 5000 * batch + 5000).mapToObj(id -> withId(id, nowMs)).toList());
+      source.send(
+          IntStream.range(5000 * batch, 5000 * batch + 5000)
+              .mapToObj(id -> withId(id, nowMs))
+              .toList());
       world.scheduler.runFor(300);
       assertThat(source.isAnsweredUpTo(world.scheduler.nowMs())).isTrue();
     }
