@@ -1,10 +1,10 @@
 // Says when to cut a batch.
-const CLOSE_MS = 400;
+const QUIET_MS = 1000;
 
 /**
  * At the client's own interval by its phased clock, or at the window's end.
  *
- * A node that asks for a longer interval gets one cut in so many, and none while it closes a window. That stride halves
+ * A node that asks for a longer interval gets one cut in so many, and none just after a window's end. That stride halves
  * towards the window's end, so the batch that the result waits for stays small.
  * @param {number} phasedMs
  * @param {number} ownMs
@@ -16,7 +16,8 @@ export function nextCutInMs(phasedMs, ownMs, askedMs, windowMs, windowEndsInMs) 
   for (let cutInMs = ownMs - (phasedMs % ownMs); cutInMs < windowEndsInMs; cutInMs += ownMs) {
     const beforeEndMs = windowEndsInMs - cutInMs;
     const stride = Math.min(Math.floor(askedMs / ownMs), 2 ** Math.floor(Math.log2(1 + beforeEndMs / ownMs)));
-    if (stride <= 1 || (Math.round((phasedMs + cutInMs) / ownMs) % stride === 0 && windowMs - beforeEndMs >= CLOSE_MS)) return cutInMs;
+    const quiet = windowMs - beforeEndMs < Math.min(QUIET_MS, (stride * ownMs) / 2);
+    if (stride <= 1 || (((phasedMs + cutInMs) / ownMs) % stride === 0 && !quiet)) return cutInMs;
   }
   return windowEndsInMs;
 }

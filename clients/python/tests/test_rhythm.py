@@ -16,4 +16,5 @@ class RhythmTest(unittest.TestCase):
 
     def test_an_asked_interval_spares_the_close_and_shrinks_towards_the_end(self) -> None:
         self.assertEqual(cuts(1900, 2000), [2100, 4100, 6100, 8100, 9100, 9600, 10_000])
+        self.assertEqual(cuts(1400, 2000), [2600, 4600, 6600, 8600, 9600, 10_000])
         self.assertEqual(cuts(400, 2000), [1600, 3600, 5600, 7600, 8600, 9600, 10_000])

@@ -301,8 +301,8 @@ class SenderTest {
         if (stored.atMs() >= 20_000) {
           assertThat(stored.batch().earliestMs()).isGreaterThanOrEqualTo(19_450);
         } else if (stored.atMs() > 10_035) {
-          assertThat(stored.atMs()).isGreaterThanOrEqualTo(10_400);
-          assertThat(stored.atMs() - stored.batch().earliestMs()).isLessThan(2400);
+          assertThat(stored.atMs()).isGreaterThanOrEqualTo(11_000);
+          assertThat(stored.atMs() - stored.batch().earliestMs()).isLessThan(3000);
           eventsByHalfSecond[(int) (stored.atMs() - 10_000) / 500] += stored.batch().size();
           batches++;
         }

@@ -36,8 +36,8 @@ public final class Intervals {
   /** So few batches a second, for each thread of the port, are not worth halving. */
   private static final int CHEAP_BATCHES = 800;
 
-  /** A window's close and a takeover need the other half. */
-  private static final double MOST_BUSY = 0.45;
+  /** A window's close and a takeover need the rest. */
+  private static final double MOST_BUSY = 0.4;
 
   private static final double MOST_FOR_PACKETS = 0.2;
   private static final double MOST_OF_A_THREAD = 0.7;

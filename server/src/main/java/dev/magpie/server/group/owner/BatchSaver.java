@@ -363,12 +363,16 @@ final class BatchSaver {
     checkState(open.oldest() >= state.oldestOpen(), "events were dated into a sealed window");
     lastEventsMs = loop.nowMs();
     term.noteEvents(batches.stream().mapToLong(Batch::size).sum());
-    // A lone sender, a closing window and a backlog would all feel the wait.
-    boolean calm = batches.size() > 1 && state.oldestOpen() >= context.currentWindow();
+    // A lone sender and a backlog would feel the wait.
+    long dueMs = layout.endOf(state.oldestOpen()) + context.graceMs();
+    boolean calm = batches.size() > 1 && context.timeMs() < dueMs;
     state.append(batches, open, slowLimits.get(), entry -> send(entry.toBytes(), calm));
   }
 
   private void send(byte[] entry, boolean mayWait) {
-    term.appendWithin(mayWait ? FlushSchedule.entryWaitMs(context.timeMs()) : 0, entry);
+    long nowMs = context.timeMs();
+    boolean closing = nowMs >= layout.endOf(state.oldestOpen());
+    long waitMs = closing ? FlushSchedule.closingWaitMs(nowMs) : FlushSchedule.entryWaitMs(nowMs);
+    term.appendWithin(mayWait ? waitMs : 0, entry);
   }
 }
