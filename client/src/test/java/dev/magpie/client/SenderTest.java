@@ -295,7 +295,7 @@ class SenderTest {
       world.sender.advance();
       while (world.host.nowMs() < 20_100) {
         world.record(world.host.nowMs(), "r");
-        world.host.run(2);
+        world.host.run(1);
       }
       for (var stored : world.host.stored.values()) {
         if (stored.atMs() >= 20_000) {
@@ -310,7 +310,19 @@ class SenderTest {
     }
 
     assertThat(batches).isLessThan(200 * 65 / 10);
-    assertThat(Arrays.stream(eventsByHalfSecond).max().orElseThrow()).isLessThan(2 * 200 * 250);
+    assertThat(Arrays.stream(eventsByHalfSecond).max().orElseThrow()).isLessThan(2 * 200 * 500);
+  }
+
+  @Test
+  void aClientWithFewEventsKeepsALongerIntervalUntilTheWindowsEnd() {
+    for (int seed = 0; seed < 50; seed++) {
+      World world = new World(seed, 500);
+      world.a.wishedIntervalMs = 2000;
+      world.load(20_100);
+      assertThat(world.host.stored.values())
+          .filteredOn(stored -> stored.atMs() > 10_035 && stored.atMs() < 20_000)
+          .hasSizeBetween(4, 5);
+    }
   }
 
   private static long lastArrivalMs(World world) {
