@@ -325,6 +325,30 @@ class SenderTest {
     }
   }
 
+  @Test
+  void aFleetThatIsAskedForALongerIntervalSendsOnlyInTheSecondHalfOfEachBeat() {
+    for (int seed = 0; seed < 50; seed++) {
+      World world = new World(seed, 500);
+      world.a.wishedIntervalMs = 1000;
+      world.load(9_000);
+      assertThat(world.host.stored.values())
+          .filteredOn(stored -> stored.atMs() > 2000)
+          .hasSizeBetween(7, 8)
+          .allMatch(stored -> stored.atMs() % 100 >= 60 && stored.atMs() % 100 <= 82);
+    }
+  }
+
+  @Test
+  void aWakeUpThatIsAMomentEarlyByTheWallClockCutsNoSecondBatchAtTheWindowsEnd() {
+    for (int seed = 0; seed < 50; seed++) {
+      Rhythm rhythm = new Rhythm(500, new SplittableRandom(seed));
+      rhythm.learnWindow(10_000);
+      long cutMs = rhythm.nextCutMs(10_000, 10_000);
+      assertThat(cutMs).isBetween(10_010L, 10_030L);
+      assertThat(rhythm.nextCutMs(cutMs, cutMs - 1) - cutMs).isGreaterThanOrEqualTo(50);
+    }
+  }
+
   private static long lastArrivalMs(World world) {
     return world.host.stored.values().stream().mapToLong(s -> s.atMs()).max().orElseThrow();
   }
