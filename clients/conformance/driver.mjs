@@ -1,17 +1,31 @@
 // Drives the Node client for the conformance suite. ClientProcess.java describes the commands.
 import { createInterface } from "node:readline";
-import { MagpieClient } from "../node/src/client.js";
+import { Labels, MagpieClient } from "../node/src/client.js";
 
 const [source, urls, cluster, buffer, clockErrorMs] = process.argv.slice(2);
 const trueNow = Date.now;
 Date.now = () => trueNow() + Number(clockErrorMs);
-const client = new MagpieClient({ source, urls: urls.split(","), cluster: cluster || undefined, maxPending: Number(buffer) });
+
+/** @param {string[]} fields */
+function labelsIn(fields) {
+  const values = fields.filter((_, index) => index % 2 === 1).map((value) => (value.startsWith("#") ? Number(value.slice(1)) : value));
+  return Object.fromEntries(values.map((value, index) => [fields[2 * index], value]));
+}
+
+const labels = labelsIn(process.env.LABELS?.split(" ") ?? []);
+const client = new MagpieClient({ source, urls: urls.split(","), cluster: cluster || undefined, maxPending: Number(buffer), labels });
 
 for await (const line of createInterface({ input: process.stdin })) {
   const [command, ...fields] = line.split("\t");
   if (command === "record") {
     const [merchant, region, latencyUs, failed, timeMs] = fields;
     console.log(String(client.record(merchant, region, Number(latencyUs), failed === "true", timeMs ? Number(timeMs) : undefined)));
+  } else if (command === "labelled" || command === "handle") {
+    const [merchant, region, latencyUs, failed, timeMs, amount, unit, ...own] = fields;
+    const more = { labels: command === "handle" ? new Labels(labelsIn(own)) : labelsIn(own), amount: amount ? Number(amount) : undefined, unit, timeMs: Number(timeMs) };
+    console.log(String(client.record(merchant, region, Number(latencyUs), failed === "true", more)));
+  } else if (command === "ignored") {
+    console.log(String(client.stats().ignored));
   } else if (command === "step") {
     Date.now = () => trueNow() + Number(fields[0]);
     console.log();

@@ -1,14 +1,18 @@
 // The public client, which index.d.ts documents.
 import { nowMs } from "./clock.js";
 import { leavers, TIMEOUT_MS } from "./exit.js";
+import { faultOfAmount, LabelCache } from "./labels.js";
 import { ownCopy } from "./names.js";
 import { Outbox } from "./outbox.js";
 import { Sender } from "./sender.js";
 import { checkName, checkNumber, settingsOf } from "./settings.js";
-import { LATENCY_LIMIT_US } from "./wire.js";
+import { LATENCY_LIMIT_US, NO_LABELS } from "./wire.js";
 
 /** @import { Leaver } from "./exit.js" */
-/** @import { MagpieClient as Declared, Options } from "./index.js" */
+/** @import { MagpieClient as Declared, More, Options } from "./index.js" */
+/** @import { Details } from "./wire.js" */
+
+export { Labels } from "./labels.js";
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
@@ -16,6 +20,8 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 export class MagpieClient {
   #outbox;
   #sender;
+  #labels;
+  #hasLabels;
   /** @type {Set<() => void>} */
   #waiters = new Set();
   /** How many events were settled when a wait before the exit last ran out. */
@@ -32,16 +38,20 @@ export class MagpieClient {
   /** @param {Options} options */
   constructor(options) {
     const settings = settingsOf(options);
+    this.#labels = new LabelCache(settings.labels);
+    this.#hasLabels = this.#labels.common.tuple !== NO_LABELS || this.#labels.common.faults.length > 0;
     this.#outbox = new Outbox(settings);
     this.#sender = new Sender(settings, this.#outbox, () => this.#checkWaiters());
     leavers.add(this.#leaver);
   }
 
   /** @type {Declared["record"]} */
-  record(merchant, region, latencyUs, failed = false, timeMs = undefined) {
+  record(merchant, region, latencyUs, failed = false, last = undefined) {
     const outbox = this.#outbox;
     let event;
     try {
+      const hasMore = typeof last === "object" && last !== null && !(last instanceof Date);
+      const timeMs = hasMore ? last.timeMs : /** @type {number | undefined} */ (last);
       event = {
         recordedMs: nowMs(),
         systemMs: Date.now(),
@@ -50,6 +60,7 @@ export class MagpieClient {
         region: ownCopy(checkName("region", region)),
         latencyUs: checkNumber("latencyUs", latencyUs, 0, LATENCY_LIMIT_US),
         failed: Boolean(failed),
+        details: hasMore || this.#hasLabels ? this.#detailsOf(hasMore ? last : {}) : undefined,
       };
     } catch (fault) {
       outbox.countInvalid(String(fault));
@@ -58,6 +69,27 @@ export class MagpieClient {
     if (!outbox.add(event)) return false;
     if (outbox.accepted === 1 || outbox.buffer.length === outbox.batchEvents) this.#sender.wake();
     return true;
+  }
+
+  /**
+   * @param {More} more
+   * @returns {Details}
+   */
+  #detailsOf({ labels, amount, unit }) {
+    let checked = this.#labels.common;
+    try {
+      checked = labels === undefined || labels === null ? checked : this.#labels.check(labels);
+    } catch {
+      this.#outbox.ignore(1, "the labels cannot be read");
+    }
+    const { tuple, faults } = checked;
+    if (faults.length > 0) this.#outbox.ignore(faults.length, faults[0] ?? "");
+    if ((amount !== undefined && amount !== null) || unit) {
+      const fault = faultOfAmount(amount, unit ?? "");
+      if (fault === undefined) return { tuple, amount: Number(amount), unit: ownCopy(unit ?? "") };
+      this.#outbox.ignore(1, fault);
+    }
+    return { tuple, amount: 0, unit: undefined };
   }
 
   async flush(timeoutMs = TIMEOUT_MS) {

@@ -1,16 +1,18 @@
 // Encodes events in form 6, as docs/design/binary-protocol.md specifies it.
 import { widthOf, zigzag } from "./bytes.js";
 import { NameList } from "./list.js";
-import { CODED_FORM, encodeRows, FAILED, startBatch } from "./wire.js";
+import { CODED_FORM, encodeRows, FAILED, NO_LABELS, startBatch } from "./wire.js";
 
 /** @import { FrameWriter } from "./bytes.js" */
 /** @import { Event, Head } from "./wire.js" */
 
 const SIGNED_STEPS = 1;
+const HAS_LABELS = 2;
+const HAS_AMOUNTS = 4;
 const FLAG_BITS = 3;
 const CLASS_BITS = 4;
 const MAX_PREFIX_BYTES = 16;
-/** In place of a merchant's number, for the next name that is spelt out. Numbers lie below it. */
+/** In place of a number, for the next name that is spelt out. Numbers lie below it. */
 const SINGLE = 2 ** 15 - 1;
 /** Repeated names lengthen the numbers of all listed ones, so they must spare one event in so many its name. */
 const EVENTS_FOR_EACH_SPARED = 64;
@@ -43,12 +45,16 @@ export function encodeCoded(head, backlog, events, offsetMs, held) {
   }
   out.unsigned(events.length);
   if (events.length > 0) {
-    writeTimes(out, times);
+    const labelled = events.some(({ details }) => details !== undefined && details.tuple !== NO_LABELS);
+    const priced = events.some(({ details }) => details?.unit !== undefined);
+    writeTimes(out, times, (labelled ? HAS_LABELS : 0) | (priced ? HAS_AMOUNTS : 0));
     const leastUs = events.reduce((least, event) => Math.min(least, event.latencyUs), Infinity);
     writeRice(out.unsigned(leastUs), events.map((event) => event.latencyUs - leastUs));
     writeSparse(out.unsigned(0), events.map((event) => regions.get(event.region) ?? 0), widthOf(regions.size - 1));
     writeSparse(out, events.map((event) => (event.failed ? FAILED : 0)), FLAG_BITS);
-    writeMerchants(out, events.map((event) => event.merchant), used.merchants);
+    writeNames(out, writeNumbers(out, events.map((event) => event.merchant), used.merchants, EVENTS_FOR_EACH_SPARED));
+    if (labelled) writeLabels(out, events.map((event) => event.details?.tuple ?? NO_LABELS), used.tuples);
+    if (priced) writeAmounts(out, events);
   }
   return out.raw(used.id, "hex").frame();
 }
@@ -74,11 +80,12 @@ function indexesOf(names) {
 /**
  * @param {FrameWriter} out
  * @param {number[]} times
+ * @param {number} options
  */
-function writeTimes(out, times) {
+function writeTimes(out, times, options) {
   const steps = times.slice(1).map((timeMs, before) => timeMs - (times[before] ?? 0));
   const signed = steps.some((step) => step < 0);
-  writeRice(out.unsigned(signed ? SIGNED_STEPS : 0).signed(times[0] ?? 0), signed ? steps.map(zigzag) : steps);
+  writeRice(out.unsigned(options | (signed ? SIGNED_STEPS : 0)).signed(times[0] ?? 0), signed ? steps.map(zigzag) : steps);
 }
 
 /**
@@ -116,25 +123,52 @@ function writeSparse(out, values, width) {
 }
 
 /**
+ * Returns the batch's own names or tuples, which must follow.
  * @param {FrameWriter} out
- * @param {string[]} merchants
+ * @param {string[]} names
  * @param {Map<string, number>} ranks
+ * @param {number} eventsForEachSpared
  */
-function writeMerchants(out, merchants, ranks) {
-  const listed = merchants.map((merchant) => ranks.get(merchant) ?? SINGLE);
-  const unlisted = merchants.filter((_, event) => listed[event] === SINGLE);
+function writeNumbers(out, names, ranks, eventsForEachSpared) {
+  const listed = names.map((name) => ranks.get(name) ?? SINGLE);
+  const unlisted = names.filter((_, event) => listed[event] === SINGLE);
   const counts = tally(unlisted);
-  const repeated = indexesOf(EVENTS_FOR_EACH_SPARED * (unlisted.length - counts.size) >= merchants.length ? byFrequency(counts, 2) : []);
-  const numbers = merchants.map((merchant, event) => {
+  const repeated = indexesOf(eventsForEachSpared * (unlisted.length - counts.size) >= names.length ? byFrequency(counts, 2) : []);
+  const numbers = names.map((name, event) => {
     const number = (listed[event] ?? SINGLE) + repeated.size;
-    return number < SINGLE ? number : (repeated.get(merchant) ?? SINGLE);
+    return number < SINGLE ? number : (repeated.get(name) ?? SINGLE);
   });
   // A class is the place of the top bit, which the extra bits leave out.
   out.unsigned(repeated.size).column(numbers.map((number) => widthOf(number + 1) - 1), CLASS_BITS);
   for (const number of numbers) {
     if (number !== SINGLE) out.bits(number + 1, widthOf(number + 1) - 1);
   }
-  writeNames(out.endColumn(), [...repeated.keys(), ...merchants.filter((_, event) => numbers[event] === SINGLE)]);
+  out.endColumn();
+  return [...repeated.keys(), ...names.filter((_, event) => numbers[event] === SINGLE)];
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {string[]} tuples
+ * @param {Map<string, number>} ranks
+ */
+function writeLabels(out, tuples, ranks) {
+  // Repeats lengthen each listed number by about a bit.
+  const longest = tuples.reduce((most, tuple) => Math.max(most, tuple.length), 0);
+  for (const tuple of writeNumbers(out, tuples, ranks, 8 * longest)) out.raw(tuple, "latin1");
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {Event[]} events
+ */
+function writeAmounts(out, events) {
+  const priced = events.filter((event) => event.details?.unit !== undefined);
+  const units = indexesOf([...new Set(priced.map((event) => event.details?.unit ?? ""))]);
+  out.unsigned(units.size);
+  for (const unit of units.keys()) out.text(unit);
+  out.column(events.map(({ details }) => (details?.unit === undefined ? 0 : 1 + (units.get(details.unit) ?? 0))), widthOf(units.size));
+  writeRice(out, priced.map((event) => event.details?.amount ?? 0));
 }
 
 /**

@@ -1,3 +1,23 @@
+/** A key has the form `[a-z][a-z0-9_]{0,31}`. A value has 1 to 128 bytes, and a number stands for its text. */
+export type LabelValues = Readonly<Record<string, string | number | bigint | undefined>> | ReadonlyMap<string, string | number | bigint>;
+
+/** Labels to make once and pass to `record` for many events, which is quicker than passing an object. */
+export class Labels {
+  constructor(values: LabelValues);
+  readonly values: LabelValues;
+}
+
+/** What else an event may have. A bad label or amount is left out, and counted as `ignored`. */
+export interface More {
+  /** Beside the client's, and eight at most together. */
+  labels?: LabelValues | Labels | undefined;
+  /** A whole number in [0, 2^48), in the smallest unit, such as cents. */
+  amount?: number | bigint | undefined;
+  unit?: string | undefined;
+  /** When the request ended, since 1970. By default now. */
+  timeMs?: number | undefined;
+}
+
 export interface Options {
   /** The name of this server. */
   source: string;
@@ -17,6 +37,8 @@ export interface Options {
   batchIntervalMs?: number | undefined;
   /** With false, only the given URLs are used, as behind a load balancer. */
   discoverNodes?: boolean | undefined;
+  /** For every event, such as its version. */
+  labels?: LabelValues | Labels | undefined;
   /** Hears of losses and delays, each kind at most once in ten seconds. By default the console. */
   logger?: { warn(message: string): void } | undefined;
 }
@@ -37,6 +59,8 @@ export interface Stats {
   unknown: number;
   /** The saved events that count in another window than their own. */
   redated: number;
+  /** Labels and amounts that were left out, because they broke the rules or the cluster's upgrade is not finalized. */
+  ignored: number;
   /** The events that will never get a receipt: those dropped, invalid, refused or unknown. */
   lost: number;
 }
@@ -54,7 +78,7 @@ export class MagpieClient {
    *
    * @returns false if the event will not be sent: it is invalid, the buffer is full, or the client is closed
    */
-  record(merchant: string, region: string, latencyUs: number | bigint, failed?: boolean, timeMs?: number): boolean;
+  record(merchant: string, region: string, latencyUs: number | bigint, failed?: boolean, timeMsOrMore?: number | More): boolean;
 
   /** Sends at once, and waits up to `timeoutMs` (10,000) until all earlier events are settled. */
   flush(timeoutMs?: number): Promise<Stats>;

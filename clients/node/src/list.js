@@ -1,5 +1,6 @@
 // The list of frequent names that a node sends in pieces.
 import { ID_BYTES, Reader } from "./bytes.js";
+import { spell } from "./labels.js";
 
 /** @typedef {{listId: string, index: number, content: Buffer}} Piece the id is in hexadecimal digits */
 
@@ -25,6 +26,9 @@ export class NameList {
   regions = new Map();
   /** @type {Map<string, number>} */
   merchants = new Map();
+  /** @type {Map<string, number>} */
+  tuples = new Map();
+  #tupleCount = 0;
   #regionCount = 0;
   #merchantCount = 0;
 
@@ -35,11 +39,11 @@ export class NameList {
   /** @param {Reader} reader */
   extend(reader) {
     const regions = reader.list(() => reader.text());
-    // Tuples of labels.
-    reader.list(() => reader.list(() => [reader.sized(), reader.sized()]));
+    const tuples = reader.list(() => spell(reader.list(() => [reader.text(), reader.text()])));
     const merchants = readNames(reader, reader.atMost(MERCHANTS_IN_PIECE));
     for (const region of regions) this.regions.set(region, this.#regionCount++);
     for (const merchant of merchants) this.merchants.set(merchant, this.#merchantCount++);
+    for (const tuple of tuples) this.tuples.set(tuple, this.#tupleCount++);
     this.pieces++;
   }
 }

@@ -17,6 +17,9 @@ import { WITHDRAWN_LIST } from "./wire.js";
 
 // With so few, no names can take a batch over the limits on bytes and regions.
 const BATCH_EVENTS = 4000;
+// Long labels make batches smaller. Beside its labels and its unit, an event takes at most the second.
+const BATCH_BYTES = 2_000_000;
+const EVENT_BYTES = 290;
 
 /** Events go from `buffer` to `ready` to `sent`. */
 export class Outbox {
@@ -32,7 +35,7 @@ export class Outbox {
   /** @type {Map<number, number>} how many events were dropped at each place that no batch has passed. A place is the number accepted before */
   #drops = new Map();
   #settings;
-  #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0 };
+  #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0 };
 
   /** @param {Settings} settings */
   constructor(settings) {
@@ -48,6 +51,10 @@ export class Outbox {
       this.#settings.warn("drops events", this.closed ? "it is closed" : "its buffer is full");
       return false;
     }
+    if (event.details) {
+      const bytes = EVENT_BYTES + event.details.tuple.length + 3 * (event.details.unit?.length ?? 0);
+      this.batchEvents = Math.min(this.batchEvents, Math.floor(BATCH_BYTES / bytes));
+    }
     this.buffer.push(event);
     this.accepted++;
     this.#counts.pending++;
@@ -58,6 +65,29 @@ export class Outbox {
   countInvalid(fault) {
     this.#counts.invalid++;
     this.#settings.warn("drops an event", fault);
+  }
+
+  /**
+   * @param {number} fields how many labels and amounts are left out
+   * @param {string} reason
+   */
+  ignore(fields, reason) {
+    this.#counts.ignored += fields;
+    this.#settings.warn("sends events without a label or an amount", reason);
+  }
+
+  /**
+   * For a batch that went in rows, which have no place for labels and amounts.
+   * @param {Batch} batch
+   * @param {string} reason
+   */
+  stripDetails({ events }, reason) {
+    let fields = 0;
+    for (const event of events) {
+      if (event.details) fields += event.details.tuple.charCodeAt(0) + (event.details.unit === undefined ? 0 : 1);
+      event.details = undefined;
+    }
+    if (fields > 0) this.ignore(fields, reason);
   }
 
   /** Whether events were dropped just after the last batch. */

@@ -7,7 +7,7 @@ import { HeldList } from "./list.js";
 import { Nodes } from "./nodes.js";
 import { nextCutInMs } from "./rhythm.js";
 import { Gaps, Watermark } from "./watermark.js";
-import { encodeRows, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST } from "./wire.js";
+import { encodeRows, isCoded, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST } from "./wire.js";
 
 /** @import { ClusterClock } from "./clock.js" */
 /** @import { Link } from "./link.js" */
@@ -268,6 +268,7 @@ export class Sender {
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
     // Every try has these bytes, whatever a later greeting offers.
     const frame = this.#sendsCoded ? encodeCoded(head, outbox.backlog(batch), batch.events, batch.offsetMs, this.#list.names) : encodeRows(head, batch.events, batch.offsetMs);
+    if (!isCoded(frame)) outbox.stripDetails(batch, this.#sendsCoded ? "a time in their batch is absurd" : "the cluster's upgrade is not finalized");
     const sent = { ...batch, frame, listId: this.#list.names.id, attempts: 0, sentAtMs: 0, inFlight: false };
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();

@@ -12,7 +12,7 @@ const WARNING_GAP_MS = 10_000;
 
 /** @param {Options} options */
 export function settingsOf(options) {
-  const { source, urls, cluster, ca, token, tokenFile, maxPending = 200_000, batchIntervalMs = 500, discoverNodes = true, logger = console, ...others } = options;
+  const { source, urls, cluster, ca, token, tokenFile, maxPending = 200_000, batchIntervalMs = 500, discoverNodes = true, labels, logger = console, ...others } = options;
   for (const name of Object.keys(others)) throw new TypeError(`there is no option ${name}`);
   checkName("source", source);
   const nodes = [urls ?? []].flat().map(parseUrl);
@@ -24,7 +24,7 @@ export function settingsOf(options) {
   if (typeof logger?.warn !== "function") throw new TypeError("logger must have a method warn");
   const credentials = schemes.has("https:") ? credentialsOf(ca, token, tokenFile) : undefined;
   credentials?.();
-  return { source, nodes: nodes.map((node) => node.origin), cluster, credentials, maxPending, batchIntervalMs, discoverNodes, warn: warner(source, logger) };
+  return { source, nodes: nodes.map((node) => node.origin), cluster, credentials, maxPending, batchIntervalMs, discoverNodes, labels, warn: warner(source, logger) };
 }
 
 /**

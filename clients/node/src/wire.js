@@ -11,6 +11,7 @@ export const NO_WATERMARK = -Infinity;
 export const LAST_WATERMARK = Infinity;
 export const CODED_FORM = 6;
 export const FAILED = 2;
+export const NO_LABELS = "\0";
 export const WITHDRAWN_LIST = "withdrawn_list";
 
 const MAX_REPLY_BYTES = 1 << 20;
@@ -25,7 +26,10 @@ const ROWS_FORM = 3;
  * @property {string} region
  * @property {number} latencyUs
  * @property {boolean} failed
+ * @property {Details | undefined} details
  */
+
+/** @typedef {{tuple: string, amount: number, unit: string | undefined}} Details the labels as `spell` gives them. Without an amount there is no unit */
 
 /** @typedef {{windowMs: number, timeMs: number, cluster: string, nodes: string[], generation: number, takesCoded: boolean}} Greeting */
 /** @typedef {{source: string, session: string, sequence: number, settledBelow: number, stampMs: number, watermarkMs: number}} Head */
@@ -82,6 +86,11 @@ export function encodeRows(head, events, offsetMs) {
     for (const event of events) out.unsigned(event.failed ? FAILED : 0);
   }
   return out.frame();
+}
+
+/** @param {Buffer} frame of a batch, whose form follows its length */
+export function isCoded(frame) {
+  return frame[4] === CODED_FORM;
 }
 
 /** Turns a connection's bytes into replies. */

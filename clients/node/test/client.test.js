@@ -10,7 +10,23 @@ import { MagpieClient } from "magpie-client";
 const port = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
 await once(port, "listening");
 const urls = `http://127.0.0.1:${port.unref().address().port}`;
-const NONE = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, lost: 0 };
+const NONE = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0, lost: 0 };
+
+test("labels and amounts of the wrong type are counted, and cost no event", async () => {
+  const client = new MagpieClient({ source: "api-17", urls, logger: { warn: () => {} } });
+  const good = [{ labels: { a: 1 } }, { labels: { a: undefined } }, { labels: new Map([["a", 2n]]) }, { labels: null, amount: 5n }];
+  const hostile = Object.defineProperty({}, "a", { enumerable: true, get: () => assert.fail() });
+  const bad = [
+    ...[true, null, NaN, "\ud800", ["x"], Symbol("x")].map((value) => ({ labels: { a: value } })),
+    ...["a=b", ["a"], 7, hostile].map((labels) => ({ labels })),
+    ...[12.5, "12", NaN, true].map((amount) => ({ amount })),
+    { unit: "USD" },
+    { amount: 1, unit: 840 },
+  ];
+  for (const more of [...good, ...bad]) assert.equal(client.record("acct", "eu", 1, false, more), true);
+  assert.deepEqual(client.stats(), { ...NONE, pending: good.length + bad.length, ignored: bad.length });
+  await client.close(0);
+});
 
 test("values of the wrong type are counted, and logged once", async () => {
   const warnings = [];

@@ -6,6 +6,7 @@ import tempfile
 import threading
 import unittest
 from decimal import Decimal
+from http import HTTPStatus
 from pathlib import Path
 from unittest import mock
 
@@ -19,6 +20,23 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(port.close)
         port.bind(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{port.getsockname()[1]}"
+
+    def test_labels_and_amounts_of_the_wrong_type_are_counted_and_cost_no_event(self):
+        client = Client("api-17", self.url)
+        self.addCleanup(client.close, 0)
+        for value in 1, 1.0, HTTPStatus.OK, Decimal("1.50"):
+            client.record("acct", "eu", 1, labels={"a": value}, amount=Decimal(5))
+        details = [event[7] for event in client._sender().outbox.buffer]
+        self.assertEqual(details, [(b"\1\1a%c%s" % (len(text), text), 5, b"") for text in (b"1", b"1.0", b"200", b"1.50")])
+        bad = [
+            *({"labels": {"a": value}} for value in (True, None, float("nan"), "\ud800", ["x"], b"x")),
+            *({"labels": labels} for labels in ("a=b", ["a"], 7, {7: "x"}, {"a\n": "x"})),
+            *({"amount": amount} for amount in (12.5, "12", float("nan"), True)),
+            {"unit": "USD"}, {"amount": 1, "unit": 840}]
+        with self.assertLogs("magpie_client"):
+            for more in bad:
+                self.assertTrue(client.record("acct", "eu", 1, **more))
+        self.assertEqual(client.stats(), Stats(pending=4 + len(bad), ignored=len(bad)))
 
     def test_values_of_the_wrong_type_are_counted_and_logged_once(self):
         client = Client("api-17", self.url)

@@ -5,18 +5,19 @@ import functools
 import os
 import time
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from . import _uwsgi
 from ._courier import Courier
 from ._exit import at_exit
+from ._labels import LabelCache, Labels, Value, checked_amount
 from ._nodes import ClusterPin
 from ._outbox import Stats
 from ._pool import let_idle_workers_exit
 from ._sender import Sender
 from ._settings import Credentials, FilePath, Settings, parse_url
 from ._signals import before_own_signal
-from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, TIME_LIMIT_MS, Event
+from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, NO_LABELS, TIME_LIMIT_MS, Details, Event
 from ._worker import at_worker_exit
 
 _TIMEOUT = 10.0
@@ -40,6 +41,7 @@ class Client:
         max_pending: While so many events have no receipt, new ones are dropped.
         batch_interval: The seconds between batches. One also goes at each window's end.
         discover_nodes: With False, only the given URLs are used, as behind a load balancer.
+        labels: For every event, such as its version. As in `record`, a bad one is left out.
 
     Raises:
         ValueError: If a setting is wrong, or a file cannot be read.
@@ -57,6 +59,7 @@ class Client:
         max_pending: int = 200_000,
         batch_interval: float = 0.5,
         discover_nodes: bool = True,
+        labels: Mapping[str, Value] | Labels | None = None,
     ) -> None:
         _name("source", source)
         nodes = [parse_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
@@ -67,13 +70,14 @@ class Client:
         if not isinstance(batch_interval, (int, float)) or not 0.001 <= batch_interval <= 86_400:
             raise ValueError("batch_interval must be 0.001 to 86400 seconds")
         credentials = Credentials(ca, token, token_file) if nodes[0].scheme == "https" else None
-        settings = Settings(source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes)
+        settings = Settings(source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes, LabelCache(labels))
         self._register(uuid.uuid4(), settings, ClusterPin(cluster), False)
 
     def _register(self, key: uuid.UUID, settings: Settings, pin: ClusterPin, closed: bool) -> "Client":
         """Returns the client that this process has under the key, which may be an earlier one."""
         self._key = key
         self._settings = settings
+        self._has_labels = settings.labels.common != (NO_LABELS, ())
         self._pin = pin
         self._closed = closed
         # By process id, since servers such as uWSGI fork without telling Python.
@@ -85,8 +89,21 @@ class Client:
         """However often a process is passed this client, it has one copy, which its exit closes."""
         return _unpickle, (self._key, self._settings, self._pin, self._closed)
 
-    def record(self, merchant: str, region: str, latency_us: float, failed: bool = False, *, time_ms: float | None = None) -> bool:
+    def record(
+        self,
+        merchant: str,
+        region: str,
+        latency_us: float,
+        failed: bool = False,
+        *,
+        time_ms: float | None = None,
+        labels: Mapping[str, Value] | Labels | None = None,
+        amount: int | None = None,
+        unit: str | None = None,
+    ) -> bool:
         """Buffers a request that ended just now, or at `time_ms` since 1970. It never raises, and never waits for a receipt or for room.
+
+        The event has the client's labels and these, eight at most. A bad label or amount is left out, and counted as `ignored`.
 
         Returns False if the event will not be sent: it is invalid, the buffer is full, or the client is closed.
         """
@@ -99,12 +116,24 @@ class Client:
                 _name("region", region),
                 _number("latency_us", latency_us, 0, LATENCY_LIMIT_US),
                 bool(failed),
-                time.time_ns() // 1_000_000)
+                time.time_ns() // 1_000_000,
+                None if labels is None and amount is None and unit is None and not self._has_labels else self._details(sender, labels, amount, unit))
         except Exception as fault:
             sender.outbox.count("invalid")
             sender.log.warn("drops an event: %s", fault)
             return False
         return self._add_without_threads(sender, event) if _uwsgi.stops_threads else sender.add(event)
+
+    def _details(self, sender: Sender, labels: Mapping[str, Value] | Labels | None, amount: int | None, unit: str | None) -> Details:
+        spelt, faults = self._settings.labels.common if labels is None else self._settings.labels.check(labels)
+        if faults:
+            sender.outbox.ignore(len(faults), faults[0])
+        if amount is not None or unit not in (None, ""):
+            try:
+                return spelt, *checked_amount(amount, unit)
+            except ValueError as fault:
+                sender.outbox.ignore(1, fault)
+        return spelt, 0, None
 
     def _add_without_threads(self, sender: Sender, event: Event) -> bool:
         _uwsgi.let_threads_run()

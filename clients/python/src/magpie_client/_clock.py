@@ -78,6 +78,6 @@ class ClusterClock:
                 step_ms = 0
             offset_ms = max(base.offset_ms + step_ms, base._least_offset_ms(event[0])) if former else base.offset_ms + step_ms
             recorded_ms = event[0] + min(0, offset_ms - self.offset_ms)
-            buffer[index] = (recorded_ms, *event[1:6], recorded_ms + self._system_offset_ms)
+            buffer[index] = (recorded_ms, *event[1:6], recorded_ms + self._system_offset_ms, *event[7:])
             doubt_ms = max(doubt_ms, -step_ms)
         return doubt_ms if doubt_ms > _NOTABLE_MS else 0

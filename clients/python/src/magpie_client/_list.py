@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from itertools import accumulate, count, pairwise
 
-from ._bytes import ID_BYTES, Reader
+from ._bytes import ID_BYTES, Reader, sized, unsigned
 
 NO_LIST = bytes(ID_BYTES)
 
@@ -33,16 +33,17 @@ class NameList:
         self.pieces = 0
         self.regions: dict[bytes, int] = {}
         self.merchants: dict[bytes, int] = {}
-        self._region_count = self._merchant_count = 0
+        self.tuples: dict[bytes, int] = {}
+        self._region_count = self._merchant_count = self._tuple_count = 0
 
     def extend(self, reader: Reader) -> None:
         regions = [reader.sized() for _ in range(reader.unsigned())]
-        for _ in range(reader.unsigned()):  # tuples of labels
-            for _ in range(2 * reader.unsigned()):
-                reader.sized()
+        tuples = [_read_tuple(reader) for _ in range(reader.unsigned())]
         merchants = _read_names(reader, reader.at_most(_MERCHANTS_IN_PIECE))
         self.regions.update(zip(regions, count(self._region_count)))
         self.merchants.update(zip(merchants, count(self._merchant_count)))
+        self.tuples.update(zip(tuples, count(self._tuple_count)))
+        self._tuple_count += len(tuples)
         self._region_count += len(regions)
         self._merchant_count += len(merchants)
         self.pieces += 1
@@ -71,6 +72,11 @@ class HeldList:
         self._retired_id, self._offers_to_ignore = list_id, _OFFERS_TO_IGNORE
         if list_id == self.names.id:
             self.names = NameList()
+
+
+def _read_tuple(reader: Reader) -> bytes:
+    labels = reader.unsigned()
+    return unsigned(labels) + b"".join([sized(reader.sized()) for _ in range(2 * labels)])
 
 
 def _read_names(reader: Reader, name_count: int) -> list[bytes]:

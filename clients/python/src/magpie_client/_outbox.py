@@ -9,6 +9,9 @@ from ._wire import WITHDRAWN_LIST, Answer, Event
 
 # With so few, no names can take a batch over the limits on bytes and regions.
 _BATCH_EVENTS = 4000
+# Long labels make batches smaller. Beside its labels and its unit, an event takes at most the second.
+_BATCH_BYTES = 2_000_000
+_EVENT_BYTES = 290
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,8 @@ class Stats:
     """Sent, and saved once or not at all."""
     redated: int = 0
     """The saved events that count in another window than their own."""
+    ignored: int = 0
+    """Labels and amounts that were left out, because they broke the rules or the cluster's upgrade is not finalized."""
 
     @property
     def lost(self) -> int:
@@ -81,6 +86,8 @@ class Outbox:
             self._drop()
             self._log.warn("drops events: %s", "it is closed" if self.closed else "its buffer is full")
             return False
+        if (details := event[7]) and (fitting := _BATCH_BYTES // (_EVENT_BYTES + len(details[0]) + len(details[2] or b""))) < self.batch_events:
+            self.batch_events = fitting
         self.buffer.append(event)
         return True
 
@@ -115,6 +122,17 @@ class Outbox:
     def count(self, fate: str) -> None:
         with self._changed:
             self._counts[fate] += 1
+
+    def ignore(self, fields: int, reason: object) -> None:
+        with self._changed:
+            self._counts["ignored"] += fields
+        self._log.warn("sends events without a label or an amount: %s", reason)
+
+    def strip_details(self, batch: Batch) -> None:
+        """For a form that has no place for labels and amounts."""
+        if fields := sum(details[0][0] + (details[2] is not None) for event in batch.events if (details := event[7])):
+            batch.events = [(*event[:7], None) for event in batch.events]
+            self.ignore(fields, "the cluster's upgrade is not finalized")
 
     def cut(self, offset_ms: int, most_events: int = _BATCH_EVENTS) -> Batch:
         """A batch ends where events were dropped, so that each loss lies between two batches."""

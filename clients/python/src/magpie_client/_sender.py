@@ -270,6 +270,7 @@ class Sender:
     def _encode(self, batch: Batch) -> tuple[int, bytes]:
         """Only once for each number. Every try has these bytes, whatever a later greeting offers."""
         if not self._sends_coded:
+            self.outbox.strip_details(batch)
             return _wire.ROWS_FORM, _wire.encode_rows(batch.events, batch.offset_ms)
         batch.list_id = self._list.names.id
         return _wire.CODED_FORM, encode_coded(batch.events, batch.offset_ms, self._list.names)

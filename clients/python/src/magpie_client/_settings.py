@@ -3,10 +3,12 @@
 import os
 import re
 import ssl
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
+
+from ._labels import LabelCache
 
 FilePath = str | os.PathLike[str]
 
@@ -76,3 +78,4 @@ class Settings:
     max_pending: int
     batch_interval_ms: int
     discover_nodes: bool
+    labels: LabelCache = field(default_factory=lambda: LabelCache(None))

@@ -17,9 +17,12 @@ ROWS_FORM = 3
 CODED_FORM = 6
 WITHDRAWN_LIST = "withdrawn_list"
 FAILED = 2
+NO_LABELS = b"\0"
 
-# When it was recorded by the monotonic clock, its time if the caller gave one, merchant, region, latency, failed, and the system's time.
-Event = tuple[int, int | None, bytes, bytes, int, bool, int]
+# An event's tuple of labels as the protocol spells it, its amount, and that one's unit, or None if it has no amount.
+Details = tuple[bytes, int, bytes | None]
+# When it was recorded by the monotonic clock, its time if the caller gave one, merchant, region, latency, failed, the system's time, and any details.
+Event = tuple[int, int | None, bytes, bytes, int, bool, int, Details | None]
 
 
 @dataclass(frozen=True)
@@ -67,7 +70,7 @@ def encode_rows(events: list[Event], offset_ms: int) -> bytes:
     rows = bytearray()
     flags = bytearray()
     previous_ms = 0
-    for recorded_ms, time_ms, merchant, region, latency_us, failed, _ in events:
+    for recorded_ms, time_ms, merchant, region, latency_us, failed, _, _ in events:
         if time_ms is None:
             time_ms = recorded_ms + offset_ms
         rows += _NAME_LENGTHS[len(merchant)]

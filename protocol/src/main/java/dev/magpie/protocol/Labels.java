@@ -46,7 +46,7 @@ public final class Labels implements Comparable<Labels> {
 
   /** Throws a {@link Refusal} if a key or a value is bad, or if they are too many. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  public static Labels of(Map<String, String> labels) {
+  public static Labels of(Map<String, ?> labels) {
     return NONE.with(
         labels,
         fault -> {

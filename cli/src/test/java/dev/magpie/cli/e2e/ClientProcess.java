@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -22,9 +24,14 @@ import org.slf4j.Logger;
  *
  * <pre>
  * record merchant region latency failed [time]    true or false
+ * labelled|handle merchant region latency failed time [amount] unit (key value)*     likewise
  * stats|flush|close milliseconds                  the {@link Counts}, and then the redated events
+ * ignored                                         the labels and amounts that were left out
  * step milliseconds                               anything
  * </pre>
+ *
+ * A label's value that begins with # is a number. The client's own labels are in the environment's
+ * LABELS, with spaces between keys and values.
  */
 final class ClientProcess implements AutoCloseable {
   static final Path CLIENTS = Path.of("..", "clients");
@@ -115,9 +122,36 @@ final class ClientProcess implements AutoCloseable {
 
   void record(List<Event> events) throws IOException {
     for (Event e : events) {
-      assertThat(ask("record", e.merchant(), e.region(), e.latencyUs(), e.failed(), e.timeMs()))
-          .isEqualToIgnoringCase("true");
+      if (e.labels().isEmpty() && e.amount() == null) {
+        assertThat(ask("record", e.merchant(), e.region(), e.latencyUs(), e.failed(), e.timeMs()))
+            .isEqualToIgnoringCase("true");
+      } else {
+        String command = e.latencyUs() % 2 == 0 ? "handle" : "labelled";
+        record(command, e, Objects.toString(e.amount(), ""), e.unit(), e.labels().asMap());
+      }
     }
+  }
+
+  /** With labels and an amount that may break the rules. */
+  void record(String command, Event e, String amount, String unit, Map<String, String> labels)
+      throws IOException {
+    List<Object> fields =
+        new ArrayList<>(
+            List.of(
+                command,
+                e.merchant(),
+                e.region(),
+                e.latencyUs(),
+                e.failed(),
+                e.timeMs(),
+                amount,
+                unit));
+    labels.forEach((key, value) -> fields.addAll(List.of(key, value)));
+    assertThat(ask(fields.toArray())).isEqualToIgnoringCase("true");
+  }
+
+  long ignored() throws IOException {
+    return Long.parseLong(ask("ignored"));
   }
 
   /** Sets the system's clock this far ahead of the true time, and leaves the monotonic one. */

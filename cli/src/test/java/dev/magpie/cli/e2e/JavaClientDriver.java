@@ -20,17 +20,22 @@ final class JavaClientDriver {
   public static void main(String[] args) throws Exception {
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     AtomicLong clockErrorMs = new AtomicLong(Long.parseLong(args[4]));
-    try (MagpieClient client =
+    MagpieClient.Builder builder =
         MagpieClient.builder(args[0], args[1].split(",", -1))
             .cluster(args[2].isEmpty() ? null : args[2])
             .bufferBytes(Long.parseLong(args[3]) * EVENT_BYTES)
-            .clock(() -> Instant.now().plusMillis(clockErrorMs.get()))
-            .build()) {
+            .clock(() -> Instant.now().plusMillis(clockErrorMs.get()));
+    if (System.getenv("LABELS") != null) {
+      builder.labels(JavaLabelsDriver.labelsIn(System.getenv("LABELS").split(" ", -1), 0));
+    }
+    try (MagpieClient client = builder.build()) {
       for (String line; (line = in.readLine()) != null; ) {
         String[] fields = line.split("\t", -1);
         System.out.println(
             switch (fields[0]) {
               case "record" -> record(client, fields);
+              case "labelled", "handle" -> String.valueOf(JavaLabelsDriver.record(client, fields));
+              case "ignored" -> String.valueOf(client.stats().ignored());
               case "step" -> String.valueOf(clockErrorMs.getAndSet(Long.parseLong(fields[1])));
               default -> counts(client, fields);
             });

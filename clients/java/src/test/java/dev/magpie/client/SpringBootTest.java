@@ -27,6 +27,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -79,9 +80,12 @@ class SpringBootTest {
           Objects.requireNonNullElse(request.getAttribute("merchant"), request.getQueryString());
     }
 
-    @GetMapping("/plain")
+    @GetMapping("/{id:pl.*}")
     String plain(HttpServletRequest request) {
       request.setAttribute("merchant", "set by the handler");
+      request.setAttribute(MagpieFilter.LABELS, Map.of("network", "visa"));
+      request.setAttribute(MagpieFilter.AMOUNT, 12900);
+      request.setAttribute(MagpieFilter.UNIT, "USD");
       return "ok";
     }
 
@@ -155,6 +159,16 @@ class SpringBootTest {
             tuple("later-times-out", true),
             tuple(MagpieFilter.NO_MERCHANT, false));
     assertThat(events)
+        .extracting(event -> event.labels() + " " + event.amount() + event.unit())
+        .containsExactlyInAnyOrder(
+            "{endpoint=/{id:pl.*}, network=visa, status=200} 12900USD",
+            "{endpoint=/throws, status=500} null",
+            "{endpoint=/later, status=200} null",
+            "{endpoint=/later-twice, status=200} null",
+            "{endpoint=/later-throws, status=500} null",
+            "{endpoint=/later-times-out, status=503} null",
+            "{endpoint=/**, status=404} null");
+    assertThat(events)
         .filteredOn(event -> event.merchant().startsWith("later"))
         .allMatch(event -> event.latencyUs() >= DELAY_MS * 1000);
   }
@@ -180,7 +194,7 @@ class SpringBootTest {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     DataOutputStream out = new DataOutputStream(socket.getOutputStream());
     in.skipNBytes(Frames.OPENING_BYTES);
-    for (Reply reply = new Reply.Greeting(10_000, List.of(), 0, "ours", 0); ; ) {
+    for (Reply reply = new Reply.Greeting(10_000, List.of(), 0, "ours", 0, Batch.CODED_FORM); ; ) {
       out.writeInt(reply.toBytes().length);
       out.write(reply.toBytes());
       byte[] frame = new byte[in.readInt()];
