@@ -14,7 +14,7 @@ held = _list.NameList(b"12345678")
 held.merchants = {name: rank for rank, name in enumerate(names[:16383])}
 held.regions = {b"region-%d" % rank: rank for rank in range(16)}
 batches = [[(time_ms, None, names[bisect(weights, draw.random() * weights[-1])], b"region-%d" % (draw.randrange(16) * (draw.random() < 0.1)),
-             int(draw.lognormvariate(10, 0.8)), draw.random() < 0.002, 0) for time_ms in sorted(draw.choices(range(500), k=250))] for _ in range(400)]
+             int(draw.lognormvariate(10, 0.8)), draw.random() < 0.002, 0, None) for time_ms in sorted(draw.choices(range(500), k=250))] for _ in range(400)]
 for form, encode in (3, lambda events: _wire.encode_rows(events, 0)), (6, lambda events: _coded.encode_coded(events, 0, held)):
     spent = []
     for _ in range(7):

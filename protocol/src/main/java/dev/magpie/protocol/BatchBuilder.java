@@ -130,6 +130,11 @@ public final class BatchBuilder {
     }
   }
 
+  /** The events without their labels and amounts. Throws a {@link Refusal} if one is bad. */
+  public Batch toBare(BatchId id) {
+    return Batch.parse(toRows(id, 0, Batch.NO_STAMP, Batch.NO_WATERMARK));
+  }
+
   /**
    * The events with their labels and amounts, or null if no batch can hold those.
    *

@@ -12,6 +12,8 @@ final class CodedBody implements BatchBody {
 
   private final byte[] bytes;
   private final @Nullable NameList list;
+  // By event. Made on first use, since only spans are asked for theirs one by one.
+  private volatile byte @Nullable [] flags;
 
   /** The events must be the last of the bytes, and have been checked against any list. */
   CodedBody(byte[] bytes, CodedEvents events, @Nullable NameList list) {
@@ -25,6 +27,22 @@ final class CodedBody implements BatchBody {
       throw Refusal.invalid("list", "is not known where the batch's names are needed");
     }
     return list;
+  }
+
+  int flagsOf(int event) {
+    if (flaggedCount() == 0) {
+      return 0;
+    }
+    byte[] known = flags;
+    if (known == null) {
+      DecodedEvents decoded = new DecodedEvents().load(events);
+      known = new byte[size()];
+      for (int i = 0; i < flaggedCount(); i++) {
+        known[decoded.flaggedEvents()[i]] = (byte) decoded.flags()[i];
+      }
+      flags = known;
+    }
+    return known[event];
   }
 
   /** A node that lacks the list can take only a digest of the bytes. */

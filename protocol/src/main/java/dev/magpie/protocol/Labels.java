@@ -26,7 +26,7 @@ public final class Labels implements Comparable<Labels> {
   public static final Labels NONE = new Labels(new String[0]);
 
   private static final String FIELD = "labels";
-  private static final String KEY_FORM = "[a-z][a-z0-9_]{0,31}";
+  static final String KEY_FORM = "[a-z][a-z0-9_]{0,31}";
 
   // Keys and values in turn.
   private final String[] texts;

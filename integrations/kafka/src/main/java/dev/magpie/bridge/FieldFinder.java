@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,27 +32,51 @@ final class FieldFinder {
                   .build())
           .build();
 
-  /** A value on the way to a field, or the field itself. */
-  private record Step(int slot, Map<String, Step> next) {}
+  /** In place of the value of an optional field that is given twice. */
+  private static final Object AMBIGUOUS = JsonToken.NOT_AVAILABLE;
 
-  private final Step root = new Step(0, new HashMap<>());
+  /** A value on the way to a field, or the field itself. */
+  private static final class Step {
+    final int slot;
+    final Map<String, Step> next = new HashMap<>();
+    boolean isRequired;
+    boolean isWantedWhole;
+
+    Step(int slot) {
+      this.slot = slot;
+    }
+  }
+
+  private final Step root = new Step(0);
   private int slots = 1;
 
   /** Returns where {@link #find} puts the value at this path. */
   int add(String path) {
+    return stepTo(path, true).slot;
+  }
+
+  /** Likewise, for a field that is no reason to refuse a text. If it is an object, it is a map. */
+  int addOptional(String path) {
+    Step step = stepTo(path, false);
+    step.isWantedWhole = true;
+    return step.slot;
+  }
+
+  private Step stepTo(String path, boolean required) {
     Step step = root;
     for (JsonPointer rest = JsonPointer.compile(path); !rest.matches(); rest = rest.tail()) {
       step =
           step.next.computeIfAbsent(
-              rest.getMatchingProperty(), key -> new Step(slots++, new HashMap<>()));
+              rest.getMatchingProperty(), key -> new Step(slots++));
+      step.isRequired |= required;
     }
-    return step.slot;
+    return step;
   }
 
   /**
-   * Each value is a {@code Long}, a {@code String}, a {@code Boolean}, or else its first token. It
+   * Each value is a {@code Long}, a {@code String}, a {@code Boolean}, a {@code CharBuffer} for any other number, or else its first token. It
    * is null if it is missing. Throws if the text is no JSON, or repeats a key that leads to a
-   * field.
+   * field that is not optional.
    */
   @Nullable Object[] find(String text) throws IOException {
     @Nullable Object[] values = new Object[slots];
@@ -69,14 +94,26 @@ final class FieldFinder {
   private static void visit(JsonParser parser, Step step, @Nullable Object[] values)
       throws IOException {
     if (values[step.slot] != null) {
-      throw new JsonParseException(parser, parser.currentName() + " is given twice");
+      if (step.isRequired) {
+        throw new JsonParseException(parser, parser.currentName() + " is given twice");
+      }
+      markAmbiguous(step, values);
+      parser.skipChildren();
+      return;
     }
     values[step.slot] = valueOf(parser);
     if (!parser.currentToken().isStructStart()) {
       return;
     }
     boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
+    Map<String, Object> whole = step.isWantedWhole && !isArray ? new HashMap<>() : null;
+    if (whole != null) {
+      values[step.slot] = whole;
+    }
     for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
+      if (whole != null) {
+        whole.merge(parser.currentName(), valueOf(parser), (first, second) -> AMBIGUOUS);
+      }
       Step next = step.next.get(isArray ? Integer.toString(index) : parser.currentName());
       if (next == null) {
         parser.skipChildren();
@@ -84,6 +121,11 @@ final class FieldFinder {
         visit(parser, next, values);
       }
     }
+  }
+
+  private static void markAmbiguous(Step step, @Nullable Object[] values) {
+    values[step.slot] = AMBIGUOUS;
+    step.next.values().forEach(next -> markAmbiguous(next, values));
   }
 
   private static Object valueOf(JsonParser parser) throws IOException {
@@ -98,9 +140,9 @@ final class FieldFinder {
       try {
         return Long.parseLong(parser.getText());
       } catch (NumberFormatException tooLarge) {
-        return token;
+        return CharBuffer.wrap(parser.getText());
       }
     }
-    return token;
+    return token.isNumeric() ? CharBuffer.wrap(parser.getText()) : token;
   }
 }

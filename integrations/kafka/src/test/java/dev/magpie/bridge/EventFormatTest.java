@@ -9,6 +9,8 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import java.util.List;
 import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +25,30 @@ class EventFormatTest {
   @Test
   void readsFieldsWhereTheyLieAndIgnoresTheRest() {
     assertThat(format.read(RECORD.getBytes(ISO_8859_1))).isEqualTo(new Event(5, "acct", "eu", 77));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "labels":{"a":"b","n":1.50},"amount":5,"unit":"USD" | {a=b, n=1.50} 5USD | 0
+          "labels":{"net":"x"},"card":{"brand":"visa"}        | {net=visa} null    | 0
+          "labels":null,"amount":null,"card":{"brand":null}   | {} null            | 0
+          "labels":{"A":1,"b":[1],"c":1,"c":2,"d":4}          | {d=4} null         | 3
+          "labels":["a"],"amount":12.5                        | {} null            | 2
+          "card":{"brand":"a"},"card":{},"amount":1           | {} 1               | 1
+          "amount":1,"amount":2                               | {} null            | 1
+          "amount":1,"unit":840                               | {} null            | 1
+          """)
+  void readsLabelsAndAnAmountAndABadOneCostsNoEvent(String fields, String read, int faults) {
+    List<Refusal> ignored = new ArrayList<>();
+    Event event =
+        new EventFormat(Map.of("merchant", "/to/id", "label.net", "/card/brand"))
+            .read(RECORD.replace("\"x\":[]", fields).getBytes(ISO_8859_1), ignored::add);
+
+    assertThat(event.labels() + " " + event.amount() + event.unit()).isEqualTo(read);
+    assertThat(ignored).hasSize(faults);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.QueryAnswer;
@@ -118,6 +119,9 @@ public interface Backend {
 
   /** By which to read a trace export. None of it may be saved before they are confirmed. */
   AttributeSchedule proposeAttributes();
+
+  /** From this node's file. */
+  LabelAttributes spanLabels();
 
   /** Completes once the cluster has decided as proposed, for all spans up to this time. */
   CompletableFuture<Void> confirmAttributes(AttributeSchedule proposal, long timeMs);

@@ -2,6 +2,7 @@ package dev.magpie.server.config;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.contracts.cluster.Copies;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
@@ -187,11 +188,12 @@ public final class ConfigReader {
   }
 
   private static SpanAttributes spanAttributes(TomlTable otlp) {
-    otlp.only("merchant_attribute region_attribute source_attribute grace");
+    otlp.only("merchant_attribute region_attribute source_attribute grace labels amount_attribute unit_attribute");
     return new SpanAttributes(
         otlp.text("merchant_attribute", SpanAttributes.DEFAULT.merchant()),
         otlp.text("region_attribute", SpanAttributes.DEFAULT.region()),
-        otlp.text("source_attribute", SpanAttributes.DEFAULT.source()));
+        otlp.text("source_attribute", SpanAttributes.DEFAULT.source()),
+        LabelAttributes.parse(otlp.text("labels", LabelAttributes.DEFAULT.labelsAsText()), otlp.text("amount_attribute", ""), otlp.text("unit_attribute", "")));
   }
 
   private static Readiness readiness(String name) {

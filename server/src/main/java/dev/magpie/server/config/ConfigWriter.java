@@ -3,6 +3,7 @@ package dev.magpie.server.config;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.server.contracts.cluster.Copies;
 import dev.magpie.server.contracts.log.StorageEngine;
 import java.util.Locale;
@@ -94,6 +95,11 @@ final class ConfigWriter {
     text("merchant_attribute", keys.merchant());
     text("region_attribute", keys.region());
     text("source_attribute", keys.source());
+    if (!keys.labels().equals(LabelAttributes.DEFAULT)) {
+      text("labels", keys.labels().labelsAsText());
+      text("amount_attribute", keys.labels().amount());
+      text("unit_attribute", keys.labels().unit());
+    }
     if (graceMs != NodeConfig.DEFAULT_SPAN_GRACE_MS) {
       text("grace", Durations.format(graceMs));
     }

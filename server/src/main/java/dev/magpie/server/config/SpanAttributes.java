@@ -1,9 +1,14 @@
 package dev.magpie.server.config;
 
+import dev.magpie.protocol.LabelAttributes;
 import java.util.List;
 
-/** The keys of the attributes that name a span's merchant, its region and its resource's source. */
-public record SpanAttributes(String merchant, String region, String source) {
+/**
+ * The keys of the attributes that name a span's merchant, its region and its resource's source.
+ *
+ * @param labels each node's own matter, and so not among the {@link #keys}
+ */
+public record SpanAttributes(String merchant, String region, String source, LabelAttributes labels) {
   public static final SpanAttributes DEFAULT =
       new SpanAttributes("merchant.id", "cloud.region", "service.instance.id");
 
@@ -17,6 +22,10 @@ public record SpanAttributes(String merchant, String region, String source) {
     if (merchant.isEmpty() || region.isEmpty() || source.isEmpty()) {
       throw new IllegalArgumentException("the keys of otlp's attributes must not be empty");
     }
+  }
+
+  public SpanAttributes(String merchant, String region, String source) {
+    this(merchant, region, source, LabelAttributes.DEFAULT);
   }
 
   public static SpanAttributes of(List<String> keys) {

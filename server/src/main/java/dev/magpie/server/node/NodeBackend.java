@@ -3,6 +3,7 @@ package dev.magpie.server.node;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.BreakdownQuestion;
+import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
@@ -190,6 +191,11 @@ final class NodeBackend implements Backend {
           now == null ? 0 : now.core().credits().waiting());
     }
     page.gauge("peer_connections", "Its connections to and from other nodes.", peers.connections());
+  }
+
+  @Override
+  public LabelAttributes spanLabels() {
+    return config.otlp().labels();
   }
 
   @Override

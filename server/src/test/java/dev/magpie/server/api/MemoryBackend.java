@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.BreakdownQuestion;
+import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
@@ -199,6 +200,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
     CompletableFuture<Receipt> receipt = saver.apply(batch);
     received.add(batch);
     return receipt;
+  }
+
+  @Override
+  public LabelAttributes spanLabels() {
+    return LabelAttributes.DEFAULT;
   }
 
   @Override

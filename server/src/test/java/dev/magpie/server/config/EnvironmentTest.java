@@ -36,6 +36,8 @@ class EnvironmentTest {
             security = {ca = 'a', certificate = 'b', key = 'c', tokens = 'd'}
             storage = {copies = 4, max_bytes = '5GB'}
             otlp.merchant_attribute = 'shop'
+            otlp.labels = 'endpoint=http.route, network = card.network'
+            otlp.amount_attribute = 'cents'
             cluster = {retention = '6h', second_round = false, slow = {'*' = '300ms'}}
             """,
             new Environment(Map.of()));

@@ -2,6 +2,7 @@ package dev.magpie.server.api.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,9 @@ public final class ExportReport {
   private int sampled;
   private int withLocalParent;
   private int nestedWithoutFlags;
+  // Labels and amounts without which spans count, and what was wrong with the first.
+  private int ignoredLabels;
+  private String labelFault = "";
 
   synchronized void accept(Span span) {
     accepted++;
@@ -44,6 +48,24 @@ public final class ExportReport {
         earlier == null
             ? new Omitted(spans, printable(detail))
             : new Omitted(earlier.spans + spans, earlier.detail));
+  }
+
+  void ignore(Refusal fault) {
+    ignore(1, fault.detail());
+  }
+
+  synchronized void ignore(int labels, String detail) {
+    ignoredLabels += labels;
+    labelFault = labelFault.isEmpty() ? printable(detail) : labelFault;
+  }
+
+  /** The sender is not told, since it would log each export of an upgrade, and can do nothing. */
+  synchronized void ignoreUntilFinalized(int labels) {
+    ignoredLabels += labels;
+  }
+
+  synchronized int ignoredLabels() {
+    return ignoredLabels;
   }
 
   /** Notes spans that could be read, but that the cluster will never save. */
@@ -85,6 +107,9 @@ public final class ExportReport {
           (withLocalParent + nestedWithoutFlags)
               + " doubtful: a server span lies below another span of its process, so its request"
               + " may count twice. Name the merchant only on the span by which a request enters");
+    }
+    if (!labelFault.isEmpty()) {
+      parts.add(ignoredLabels + " labels or amounts left out: " + labelFault);
     }
     if (sampled > 0) {
       parts.add(

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.otlp;
 
+import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.io.IOException;
@@ -26,7 +27,7 @@ public final class MainSource {
     String key = SpanAttributes.of(periods.get(periods.size() - 1).keys()).source();
     MainSource vote = new MainSource();
     try {
-      new SpanReader(encoding.decoderOf(body), attributes).count(key, vote::add);
+      new SpanReader(encoding.decoderOf(body), attributes, new SpanLabels(LabelAttributes.NONE, false, 0, new ExportReport())).count(key, vote::add);
     } catch (IOException malformed) {
       return null;
     }

@@ -14,8 +14,11 @@ final class Resource {
   /** A span has it until its own is read, which may follow the span. */
   static final Resource UNREAD = new Resource();
 
-  /** Only those that the schedule names, and those that tell of sampling. */
+  /** Only those that the schedule or a label names, and those that tell of sampling. */
   final Map<String, Value> attributes = new HashMap<>();
+
+  /** See {@link SpanLabels#statedIn}. */
+  @Nullable Value @Nullable [] labelValues;
 
   /** What could not be read. */
   @Nullable String fault;

@@ -24,12 +24,14 @@ public final class SpanCounts {
 
   private final Map<Omission, Tally> omitted = new EnumMap<>(Omission.class);
   private long accepted;
+  private long ignoredLabels;
   private long withLocalParent;
   private long nestedWithoutFlags;
 
   /** Takes an export that is answered with success. Any other comes again, or is a refusal. */
   public synchronized void add(ExportReport report, SocketAddress caller) {
     accepted += report.accepted();
+    ignoredLabels += report.ignoredLabels();
     withLocalParent += report.withLocalParent();
     nestedWithoutFlags += report.nestedWithoutFlags();
     report.omitted().forEach((reason, some) -> add(reason, some, caller));
@@ -60,6 +62,7 @@ public final class SpanCounts {
   /** Zeros too, since Prometheus sees no rise in a series that begins with it. */
   public synchronized void writeTo(Page page) {
     page.counter("accepted_spans", "Spans that are saved, those of retries too.", accepted);
+    page.counter("ignored_span_labels", "Labels and amounts that spans lost.", ignoredLabels);
     String doubtful = "Server spans that count, though another span may count the same request.";
     page.counter("doubtful_spans", doubtful, withLocalParent, "reason", "local_parent");
     page.counter("doubtful_spans", doubtful, nestedWithoutFlags, "reason", "nested_without_flags");
