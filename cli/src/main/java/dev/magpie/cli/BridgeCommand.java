@@ -77,7 +77,8 @@ final class BridgeCommand {
     @Option(
         names = "--field",
         paramLabel = "NAME=PATH",
-        description = "Where a field lies in a record, as in merchant=/payment/account or label.network=/card/brand.")
+        description =
+            "Where a field lies in a record, as in merchant=/payment/account or label.network=/card/brand.")
     private Map<String, String> fields = new HashMap<>();
 
     // Keeps bad records so that they can be mended and sent again; its cost was not measured. Off,

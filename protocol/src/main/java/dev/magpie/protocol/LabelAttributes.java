@@ -27,9 +27,11 @@ public record LabelAttributes(List<Source> labels, String amount, String unit) {
 
   public LabelAttributes {
     labels = List.copyOf(labels);
-    if (labels.size() > MAX_SOURCES || labels.stream().map(Source::label).distinct().count() > Labels.MAX_COUNT) {
+    if (labels.size() > MAX_SOURCES
+        || labels.stream().map(Source::label).distinct().count() > Labels.MAX_COUNT) {
       throw new IllegalArgumentException(
-          "otlp.labels may name %d labels, and %d attributes".formatted(Labels.MAX_COUNT, MAX_SOURCES));
+          "otlp.labels may name %d labels, and %d attributes"
+              .formatted(Labels.MAX_COUNT, MAX_SOURCES));
     }
     if (amount.isEmpty() && !unit.isEmpty()) {
       throw new IllegalArgumentException("otlp.unit_attribute needs otlp.amount_attribute");
@@ -53,7 +55,9 @@ public record LabelAttributes(List<Source> labels, String amount, String unit) {
 
   /** As {@link #parse} reads them. */
   public String labelsAsText() {
-    return labels.stream().map(one -> one.label + "=" + one.attribute).collect(Collectors.joining(", "));
+    return labels.stream()
+        .map(one -> one.label + "=" + one.attribute)
+        .collect(Collectors.joining(", "));
   }
 
   /** The keys of all attributes that are read. */

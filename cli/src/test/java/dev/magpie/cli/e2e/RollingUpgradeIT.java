@@ -8,13 +8,16 @@ import dev.magpie.cli.Magpie;
 import dev.magpie.cli.e2e.ClientProcess.Counts;
 import dev.magpie.cli.e2e.ClientProcess.Language;
 import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Role;
@@ -26,6 +29,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,6 +151,51 @@ class RollingUpgradeIT {
         }
         senders.finishAndAudit();
       }
+    }
+  }
+
+  /** The last release skips labels in JSON. A long window keeps the logs from sealing too soon. */
+  @Test
+  void labelsAreReportedUntilFinalizingAndKeptFromThenOnAndNoRetryCountsTwice() throws Exception {
+    assumeTrue(Files.exists(LAST.resolve("cli/target/lib")), "the last release is not built");
+    long never = Durations.FOREVER_MS;
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(10_000, 8, 2, 2), "auto", "auto", 300, never, never);
+    try (Rig rig = new Rig(1, settings)) {
+      LocalNode node = rig.node(1);
+      choose(node, LAST + "/cli/target/lib/*");
+      rig.cluster.start();
+      long first = rig.now();
+      List<Event> bare =
+          Stream.of("old", "early", "new")
+              .map(name -> new Event(System.currentTimeMillis(), name, "eu", 1))
+              .toList();
+      List<Event> labelled =
+          bare.stream()
+              .map(one -> one.describedBy(Labels.of(Map.of("v", "42")), new Amount(5, "USD")))
+              .toList();
+      List<byte[]> bodies =
+          labelled.stream()
+              .map(one -> Rig.json(new BatchId("api", one.merchant(), 0), List.of(one)))
+              .toList();
+
+      assertThat(LabelsIT.post(node, bodies.get(0)).ignored()).isEmpty();
+      restart(rig, 1, OURS);
+      assertThat(LabelsIT.post(node, bodies.get(1)).ignored())
+          .map(Receipt.Ignored::field)
+          .containsExactly("labels", "amount");
+      Cli.ok("upgrade", "--finalize", "--url", node.url());
+      eventually(() -> assertThat(new RawSession(rig).offeredForm()).isEqualTo(Batch.CODED_FORM));
+      for (byte[] body : bodies) {
+        assertThat(LabelsIT.post(node, body).saved()).isOne();
+      }
+      long last = rig.now();
+      rig.awaitPublished(last);
+
+      assertThat(
+              LabelsIT.inJson(
+                  LabelsIT.get(rig, "/v1/replay?format=json&from=" + first + "&to=" + last)))
+          .containsExactly(bare.get(0), bare.get(1), labelled.get(2));
     }
   }
 

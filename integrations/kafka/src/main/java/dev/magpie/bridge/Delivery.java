@@ -99,7 +99,12 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
     List<Letter> bad = new ArrayList<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
-        Event event = format.read(record.value(), fault -> IgnoredLabels.OF_PROCESS.note(partition + " at " + record.offset(), fault.detail()));
+        Event event =
+            format.read(
+                record.value(),
+                fault ->
+                    IgnoredLabels.OF_PROCESS.note(
+                        partition + " at " + record.offset(), fault.detail()));
         int place = (int) (record.offset() - plan.offset());
         if (refused.get(place)) {
           throw Refusal.invalid("region", "'" + event.region() + "' is refused by the cluster");
@@ -115,7 +120,8 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
     Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), true, events);
     try {
       if (!events.isEmpty()) {
-        byte[] receipt = post("/v1/events", body, saved -> saved.isInt() && saved.intValue() == events.size());
+        byte[] receipt =
+            post("/v1/events", body, saved -> saved.isInt() && saved.intValue() == events.size());
         IgnoredLabels.OF_PROCESS.noteReceipt(partition.toString(), receipt);
       }
     } catch (Refusal refusal) {

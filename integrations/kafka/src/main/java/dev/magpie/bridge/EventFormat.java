@@ -3,18 +3,18 @@ package dev.magpie.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonToken;
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.LabelColumns;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.HashMap;
-import java.util.function.Consumer;
-import dev.magpie.protocol.Amount;
-import dev.magpie.protocol.Labels;
-import dev.magpie.protocol.LabelColumns;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a record's value as one event. Like the API, it converts nothing. Thread-safe. */
@@ -49,9 +49,12 @@ public final class EventFormat {
   public EventFormat(Map<String, String> pointers) {
     pointers.forEach(
         (field, pointer) -> {
-          if (!(FIELDS.contains(field) || Labels.isKey(labelOf(field))) || !pointer.startsWith("/")) {
+          if (!(FIELDS.contains(field) || Labels.isKey(labelOf(field)))
+              || !pointer.startsWith("/")) {
             throw new IllegalArgumentException(
-                "--field takes one of " + FIELDS + " or label.KEY, and a path, as in merchant=/payment/account");
+                "--field takes one of "
+                    + FIELDS
+                    + " or label.KEY, and a path, as in merchant=/payment/account");
           }
         });
     if (Json.toBytes(pointers).length > MAX_POINTER_BYTES) {
@@ -78,7 +81,9 @@ public final class EventFormat {
 
   /** Empty unless the field is a label. */
   private static String labelOf(String field) {
-    return field.startsWith(LabelColumns.PREFIX) ? field.substring(LabelColumns.PREFIX.length()) : "";
+    return field.startsWith(LabelColumns.PREFIX)
+        ? field.substring(LabelColumns.PREFIX.length())
+        : "";
   }
 
   private Field optionalField(String name) {
@@ -123,12 +128,13 @@ public final class EventFormat {
               ? "is not valid JSON in UTF-8"
               : "is not valid JSON in UTF-8 after a schema registry's prefix; Avro and Protobuf are not read");
     }
-    Event bare = new Event(
-        number(json, time),
-        text(json, merchant),
-        text(json, region),
-        number(json, latency),
-        flag(json, failed));
+    Event bare =
+        new Event(
+            number(json, time),
+            text(json, merchant),
+            text(json, region),
+            number(json, latency),
+            flag(json, failed));
     Labels found = labelsIn(json, ignored);
     Amount priced = amountIn(json, ignored);
     return found.isEmpty() && priced == null ? bare : bare.describedBy(found, priced);

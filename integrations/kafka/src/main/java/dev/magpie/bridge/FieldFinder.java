@@ -65,18 +65,16 @@ final class FieldFinder {
   private Step stepTo(String path, boolean required) {
     Step step = root;
     for (JsonPointer rest = JsonPointer.compile(path); !rest.matches(); rest = rest.tail()) {
-      step =
-          step.next.computeIfAbsent(
-              rest.getMatchingProperty(), key -> new Step(slots++));
+      step = step.next.computeIfAbsent(rest.getMatchingProperty(), key -> new Step(slots++));
       step.isRequired |= required;
     }
     return step;
   }
 
   /**
-   * Each value is a {@code Long}, a {@code String}, a {@code Boolean}, a {@code CharBuffer} for any other number, or else its first token. It
-   * is null if it is missing. Throws if the text is no JSON, or repeats a key that leads to a
-   * field that is not optional.
+   * Each value is a {@code Long}, a {@code String}, a {@code Boolean}, a {@code CharBuffer} for any
+   * other number, or else its first token. It is null if it is missing. Throws if the text is no
+   * JSON, or repeats a key that leads to a field that is not optional.
    */
   @Nullable Object[] find(String text) throws IOException {
     @Nullable Object[] values = new Object[slots];

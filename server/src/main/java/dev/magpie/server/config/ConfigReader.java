@@ -188,12 +188,16 @@ public final class ConfigReader {
   }
 
   private static SpanAttributes spanAttributes(TomlTable otlp) {
-    otlp.only("merchant_attribute region_attribute source_attribute grace labels amount_attribute unit_attribute");
+    otlp.only(
+        "merchant_attribute region_attribute source_attribute grace labels amount_attribute unit_attribute");
     return new SpanAttributes(
         otlp.text("merchant_attribute", SpanAttributes.DEFAULT.merchant()),
         otlp.text("region_attribute", SpanAttributes.DEFAULT.region()),
         otlp.text("source_attribute", SpanAttributes.DEFAULT.source()),
-        LabelAttributes.parse(otlp.text("labels", LabelAttributes.DEFAULT.labelsAsText()), otlp.text("amount_attribute", ""), otlp.text("unit_attribute", "")));
+        LabelAttributes.parse(
+            otlp.text("labels", LabelAttributes.DEFAULT.labelsAsText()),
+            otlp.text("amount_attribute", ""),
+            otlp.text("unit_attribute", "")));
   }
 
   private static Readiness readiness(String name) {

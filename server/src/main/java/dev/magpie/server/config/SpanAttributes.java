@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param labels each node's own matter, and so not among the {@link #keys}
  */
-public record SpanAttributes(String merchant, String region, String source, LabelAttributes labels) {
+public record SpanAttributes(
+    String merchant, String region, String source, LabelAttributes labels) {
   public static final SpanAttributes DEFAULT =
       new SpanAttributes("merchant.id", "cloud.region", "service.instance.id");
 

@@ -27,7 +27,11 @@ public final class MainSource {
     String key = SpanAttributes.of(periods.get(periods.size() - 1).keys()).source();
     MainSource vote = new MainSource();
     try {
-      new SpanReader(encoding.decoderOf(body), attributes, new SpanLabels(LabelAttributes.NONE, false, 0, new ExportReport())).count(key, vote::add);
+      new SpanReader(
+              encoding.decoderOf(body),
+              attributes,
+              new SpanLabels(LabelAttributes.NONE, false, 0, new ExportReport()))
+          .count(key, vote::add);
     } catch (IOException malformed) {
       return null;
     }

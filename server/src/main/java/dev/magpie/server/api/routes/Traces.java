@@ -52,7 +52,13 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
         request,
         content -> claimOf(grant, encoding, content),
         (content, credit) -> {
-          Export export = Export.read(encoding, content, backend.proposeAttributes(), backend.spanLabels(), backend.takesCodedForm());
+          Export export =
+              Export.read(
+                  encoding,
+                  content,
+                  backend.proposeAttributes(),
+                  backend.spanLabels(),
+                  backend.takesCodedForm());
           return saveAll(export, grant, credit)
               .thenApply(saved -> success(encoding, export.report(), caller));
         });

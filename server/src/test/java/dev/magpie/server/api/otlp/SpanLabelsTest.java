@@ -16,10 +16,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SpanLabelsTest {
-  private static final AttributeSchedule SCHEDULE = AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
-  private static final LabelAttributes PAYMENTS = LabelAttributes.parse("network=card.network", "cents", "currency");
-  private static final String REFUND = span(1, "http.route stringValue '/refunds'", "http.status_code intValue 500", "http.response.status_code intValue '402'");
-  private static final String CALL = span(2, "rpc.grpc.status_code intValue 0", "service.version doubleValue 4.5", "http.route stringValue ''");
+  private static final AttributeSchedule SCHEDULE =
+      AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
+  private static final LabelAttributes PAYMENTS =
+      LabelAttributes.parse("network=card.network", "cents", "currency");
+  private static final String REFUND =
+      span(
+          1,
+          "http.route stringValue '/refunds'",
+          "http.status_code intValue 500",
+          "http.response.status_code intValue '402'");
+  private static final String CALL =
+      span(
+          2,
+          "rpc.grpc.status_code intValue 0",
+          "service.version doubleValue 4.5",
+          "http.route stringValue ''");
 
   /** Each attribute is its key, its type and its value. */
   private static String attributes(String... attributes) {
@@ -37,9 +49,17 @@ class SpanLabelsTest {
 
   private static Export read(LabelAttributes labelled, boolean finalized, String... spans) {
     String resource =
-        attributes("cloud.region stringValue 'eu'", "merchant.id stringValue 'm'", "service.instance.id stringValue 'a'", "service.version stringValue 'v42'", "currency stringValue 'USD'");
-    String json = "{'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {%s}}]}".formatted(String.join(",", spans), resource);
-    return Export.read(Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), SCHEDULE, labelled, finalized);
+        attributes(
+            "cloud.region stringValue 'eu'",
+            "merchant.id stringValue 'm'",
+            "service.instance.id stringValue 'a'",
+            "service.version stringValue 'v42'",
+            "currency stringValue 'USD'");
+    String json =
+        "{'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {%s}}]}"
+            .formatted(String.join(",", spans), resource);
+    return Export.read(
+        Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), SCHEDULE, labelled, finalized);
   }
 
   private static String describe(Event event) {
@@ -47,7 +67,10 @@ class SpanLabelsTest {
   }
 
   private static List<String> eventsOf(Export export) {
-    return export.takeBatches().stream().flatMap(batch -> batch.events().stream()).map(SpanLabelsTest::describe).toList();
+    return export.takeBatches().stream()
+        .flatMap(batch -> batch.events().stream())
+        .map(SpanLabelsTest::describe)
+        .toList();
   }
 
   @Test
@@ -55,7 +78,10 @@ class SpanLabelsTest {
     Export export = read(LabelAttributes.DEFAULT, true, REFUND, CALL, span(0));
 
     assertThat(eventsOf(export))
-        .containsExactly("{endpoint=/refunds, status=402, version=v42} null failed", "{status=0, version=4.5} null", "{version=v42} null");
+        .containsExactly(
+            "{endpoint=/refunds, status=402, version=v42} null failed",
+            "{status=0, version=4.5} null",
+            "{version=v42} null");
     assertThat(export.report().message()).isEmpty();
   }
 
@@ -66,14 +92,17 @@ class SpanLabelsTest {
             PAYMENTS,
             true,
             span(2, "card.network stringValue 'visa'", "cents intValue 12900"),
-            span(4, "card.network boolValue true", "cents intValue 5", "currency stringValue 'EUR'"),
+            span(
+                4, "card.network boolValue true", "cents intValue 5", "currency stringValue 'EUR'"),
             span(6, "card.network stringValue '" + "x".repeat(129) + "'", "cents doubleValue 1.5"),
             span(8, "cents intValue -1"),
             span(10, "cents intValue 1", "currency boolValue true"));
 
-    assertThat(eventsOf(export)).containsExactly("{network=visa} 12900USD", "{} 5EUR", "{} null", "{} null", "{} null");
+    assertThat(eventsOf(export))
+        .containsExactly("{network=visa} 12900USD", "{} 5EUR", "{} null", "{} null", "{} null");
     assertThat(export.report().rejected()).isZero();
-    assertThat(export.report().message()).startsWith("5 labels or amounts left out: labels.network must be");
+    assertThat(export.report().message())
+        .startsWith("5 labels or amounts left out: labels.network must be");
   }
 
   @Test
@@ -87,12 +116,22 @@ class SpanLabelsTest {
     assertThat(early.report().ignoredLabels()).isEqualTo(3);
     assertThat(groups.saved)
         .map(saved -> describe(saved.event()))
-        .containsExactly("{} null", "{} null", "{endpoint=/refunds, status=402, version=v42} null failed");
+        .containsExactly(
+            "{} null", "{} null", "{endpoint=/refunds, status=402, version=v42} null failed");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"http.route", "Endpoint=http.route", "a=", "a=b,", "a=x,b=x,c=x,d=x,e=x,f=x,g=x,h=x,i=x"})
+  @ValueSource(
+      strings = {
+        "http.route",
+        "Endpoint=http.route",
+        "a=",
+        "a=b,",
+        "a=x,b=x,c=x,d=x,e=x,f=x,g=x,h=x,i=x"
+      })
   void aBadSettingIsRefusedByItsName(String labels) {
-    assertThatIllegalArgumentException().isThrownBy(() -> LabelAttributes.parse(labels, "", "")).withMessageStartingWith("otlp.labels ");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LabelAttributes.parse(labels, "", ""))
+        .withMessageStartingWith("otlp.labels ");
   }
 }
