@@ -35,6 +35,14 @@ class BeatScenariosTest {
     assertThat(entries).isEqualTo(2 * BEATS);
   }
 
+  @Test
+  void onANodeThatIsShortOfRoomTheyWaitForTheNextBeatToo() {
+    requireNonNull(world.ownerOf(Context.groupLog(0)).core()).groups().setShortOfRoom(true);
+    run(30, 150);
+
+    assertThat(entries).isEqualTo(BEATS);
+  }
+
   private void run(int missing, long answeredWithinMs) {
     List<Source> aimed = senders("aimed", CROWD);
     List<Source> late = senders("late", missing);

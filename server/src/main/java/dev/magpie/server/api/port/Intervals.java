@@ -61,7 +61,7 @@ public final class Intervals {
   }
 
   /** For a receipt: 0 if the sender may choose. Thread-safe. */
-  int askedMs() {
+  public int askedMs() {
     int ms = intervalMs;
     return ms == USUAL_MS ? 0 : ms;
   }

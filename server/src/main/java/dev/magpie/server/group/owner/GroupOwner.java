@@ -148,6 +148,10 @@ final class GroupOwner {
     sealing = false;
   }
 
+  void setShortOfRoom(boolean isShort) {
+    timer.setShortOfRoom(isShort);
+  }
+
   /** See {@link Groups#prepareHandOver}. */
   void prepareHandOver() {
     term.schedule(

@@ -303,6 +303,11 @@ public final class Groups {
     forEachOwner(GroupOwner::stopSealing);
   }
 
+  /** While the node asks for longer intervals, its groups flush half as often. */
+  public void setShortOfRoom(boolean isShort) {
+    forEachOwner(owner -> owner.setShortOfRoom(isShort));
+  }
+
   private void forEachOwner(Consumer<GroupOwner> action) {
     for (int group = 0; group < owners.length(); group++) {
       GroupOwner owner = owners.get(group);

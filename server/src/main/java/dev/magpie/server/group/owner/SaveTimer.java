@@ -23,6 +23,7 @@ final class SaveTimer {
   private final Runnable save;
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private volatile long lastAppendMs;
+  private volatile boolean shortOfRoom;
   // How many batches the last flush took. It belongs to the loop.
   private int flushed;
 
@@ -33,17 +34,22 @@ final class SaveTimer {
     noteAppend();
   }
 
+  void setShortOfRoom(boolean isShort) {
+    shortOfRoom = isShort;
+  }
+
   void noteAppend() {
     lastAppendMs = term.loop().nowMs();
   }
 
   /**
    * Whether to leave this flush out, with so many batches waiting. Clients aim at every other one,
-   * and the few that miss it are not worth an entry. Call on the loop.
+   * and the few that miss it are not worth an entry. Nor are more of them, on a node that is short
+   * of room. Call on the loop.
    */
   boolean skipsFlush(int waiting) {
     if (flushed >= CROWD
-        && waiting * FEW <= flushed
+        && waiting * (shortOfRoom ? 1 : FEW) <= flushed
         && !FlushSchedule.isAimedAt(context.timeMs())) {
       noteAppend();
       return true;
