@@ -80,7 +80,7 @@ class LateOwnerScenariosTest {
     slow.groupBytesPerMs /= 4;
     assertOnTime(world, 1);
     int read = slow.entriesRead.size();
-    world.scheduler.runFor(WINDOW_MS / 4);
+    world.scheduler.runFor(WINDOW_MS);
     assertThat(slow.entriesRead.size()).isEqualTo(read);
   }
 

@@ -9,6 +9,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.failover.takeover.FailoverController.Offer;
+import dev.magpie.server.group.state.Snapshot;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +148,9 @@ final class Network {
     }
 
     private void end(@Nullable Object value, @Nullable Throwable failure) {
+      if (value instanceof Snapshot) {
+        scheduler.reach(Rare.SNAPSHOT_SENT);
+      }
       if (failure == null) {
         answer.complete(request.replyType().cast(value));
       } else if (Loop.cause(failure) instanceof Refusal refusal) {

@@ -130,9 +130,16 @@ class PlantedBugsTest {
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),
             new Edit(
-                SERVER + "group/state/GroupState.java",
-                "saved.add(batch, entry.open(), next);",
+                SERVER + "group/state/Replayer.java",
+                "state.saved().add(batch, entry.open(), next);",
                 "")),
+        new Bug(
+            "a snapshot that claims an entry more than it has",
+            List.of(COUNTED_ONCE, SAVED_ONCE),
+            new Edit(
+                SERVER + "group/state/Snapshot.java",
+                "write(state, term.nextIndex(), fits)",
+                "write(state, term.nextIndex() + 1, fits)")),
         new Bug(
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),

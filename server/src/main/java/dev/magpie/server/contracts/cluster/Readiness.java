@@ -8,10 +8,11 @@ public enum Readiness {
   // is short. See journal/decisions/failover/standbys.md.
   REPLAY,
   /** As soon as the owner falls silent, while it waits to be sure. */
-  // Off by default. It spares summarising each event twice, but a takeover then replays a whole
-  // window, which at a high rate delays its result by a second or more. Choose it where CPU matters
-  // more than that. See journal/decisions/failover/follow-by-default.md.
+  // Off by default. It spares the snapshots, but a takeover at a window's end then replays the
+  // whole
+  // window, which at a high rate delays its result by a second or more. Choose it where the network
+  // matters more than that. See journal/decisions/failover/snapshots.md.
   EARLY,
-  /** All the time, from its own copy, so that a takeover replays only the last moments. */
+  /** Also in the last tenth of each window, from a snapshot of the owner's state. */
   FOLLOW
 }

@@ -3,8 +3,10 @@ package dev.magpie.server.failover.takeover;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Readiness;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,11 @@ final class Standby {
     CLAIMING
   }
 
+  // For which share of a window a log is followed. That differs, so that snapshots come in turn.
+  private static final double LEAST_LEAD = 0.07;
+  private static final double LEAD_STEP = 0.01;
+  private static final int LEADS = 6;
+
   private final Context context;
   private final Loop loop;
   private final FailoverSettings settings;
@@ -44,10 +51,10 @@ final class Standby {
   // False on a node that has been late, which is first in line only for want of others.
   boolean mayFollow = true;
   private final long sinceMs;
+  private final double followsFrom;
   private int rank;
   private @Nullable DurableMark mark;
   private boolean lacksMemory;
-  private boolean following;
   // When this node was last found unable to take the log over.
   private long unableMs = Long.MIN_VALUE / 2;
   // When a standby behind this one last said that it had given the owner up.
@@ -75,6 +82,7 @@ final class Standby {
     this.owner = owner;
     this.sinceMs = loop.nowMs();
     this.rank = rank;
+    this.followsFrom = 1 - LEAST_LEAD - LEAD_STEP * Math.floorMod(log.hashCode(), LEADS);
   }
 
   /**
@@ -112,15 +120,16 @@ final class Standby {
     if (heard != null && heard.mark() != null) {
       mark = heard.mark();
     }
-    boolean replays = shouldReplay(state) || duties.isPartWanted(log);
+    boolean isNext = state == State.PREPARING || state == State.CLAIMING;
+    boolean replays =
+        (isNext && settings.readiness() != Readiness.REPLAY) || duties.isPartWanted(log);
     if (mark != null && (isFirst() || replays)) {
       context.logs().expectReads(log, mark);
     }
-    if (mark != null && replays) {
+    if (mark != null && (replays || follows())) {
+      CompletableFuture<?> step = replays ? duties.catchUp(log, mark) : duties.follow(log, mark);
       loop.after(
-          duties.catchUp(log, mark),
-          done -> lacksMemory = false,
-          failure -> lacksMemory = duties.lacksMemory(failure));
+          step, done -> lacksMemory = false, failure -> lacksMemory = duties.lacksMemory(failure));
     }
     return state;
   }
@@ -194,23 +203,16 @@ final class Standby {
     return context.logs().canFence(log) && duties.computeOverdueMs() == 0;
   }
 
-  private boolean shouldReplay(State state) {
-    boolean isNext = state == State.PREPARING || state == State.CLAIMING;
-    return switch (settings.readiness()) {
-      case REPLAY -> false;
-      case EARLY -> isNext;
-      case FOLLOW -> follows() || isNext;
-    };
-  }
-
   /**
-   * Following must not compete with a result, so it rests while one is due. To begin takes a replay
-   * of the window so far, which is left to the next window if this one is far gone. The same goes
-   * for catching up after a very late result.
+   * Only a failure near a window's end leaves no time for a replay. Following must not compete with
+   * a result, so it rests while one is due.
    */
   private boolean follows() {
     double progress = duties.nextWindowProgress();
-    following = mayFollow && isFirst() && (progress < 0.5 || (following && progress < 1.7));
-    return following && progress < 1;
+    return settings.readiness() == Readiness.FOLLOW
+        && mayFollow
+        && isFirst()
+        && progress >= followsFrom
+        && progress < 1;
   }
 }

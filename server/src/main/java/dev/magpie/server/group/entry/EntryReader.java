@@ -19,8 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryReader {
   private final Format10Events format10 = new Format10Events();
-  private LiveLists lists = LiveLists.NONE;
-  private long reached = Long.MIN_VALUE;
+  private LiveLists lists;
+  private long reached;
+
+  public EntryReader() {
+    this(LiveLists.NONE, Long.MIN_VALUE);
+  }
+
+  /** Goes on after an entry of the present format, which had these lists and reached so far. */
+  public EntryReader(LiveLists lists, long reached) {
+    this.lists = lists;
+    this.reached = reached;
+  }
 
   /** Those that are live after the last entry. */
   public LiveLists lists() {

@@ -31,6 +31,7 @@ import dev.magpie.server.group.state.GroupMemory;
 import dev.magpie.server.group.state.GroupState;
 import dev.magpie.server.group.state.SealedParts;
 import dev.magpie.server.group.state.SessionUsage;
+import dev.magpie.server.group.state.Snapshot;
 import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
@@ -227,6 +228,13 @@ final class GroupOwner {
                     new GroupViews.Released(
                         group.state.views().release(window, wanted), group.parts.sealEnd()))
                 : CompletableFuture.failedFuture(Refusal.unavailable("the seal is under way")));
+  }
+
+  /** One that is still replaying would answer too late. */
+  CompletableFuture<Snapshot> snapshot() {
+    return serving.isDone()
+        ? whenServing(group -> Snapshot.take(group.state, term, memory))
+        : CompletableFuture.failedFuture(Refusal.unavailable("the log is being replayed"));
   }
 
   CompletableFuture<GroupRequests.Sealed> sealed() {

@@ -28,6 +28,7 @@ import dev.magpie.server.group.state.Follower;
 import dev.magpie.server.group.state.GroupMemory;
 import dev.magpie.server.group.state.SealedParts;
 import dev.magpie.server.group.state.SessionUsage;
+import dev.magpie.server.group.state.Snapshot;
 import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
@@ -117,6 +118,7 @@ public final class Groups {
         RefusalReports.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
     peers.serve(
         AnnouncedBatches.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
+    peers.serve(Snapshot.Query.class, query -> ask(query.group(), GroupOwner::snapshot));
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,
@@ -209,6 +211,11 @@ public final class Groups {
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
   public CompletableFuture<?> catchUp(int group, DurableMark mark) {
     return followerOf(group).catchUp(mark);
+  }
+
+  /** See {@link Follower#follow}. Call on the loop. */
+  public CompletableFuture<?> follow(int group, DurableMark mark) {
+    return followerOf(group).follow(mark);
   }
 
   private Follower followerOf(int group) {

@@ -136,4 +136,15 @@ final class RosterEntry {
     entry.lateInMs = entry.heardMs - in.signed();
     return entry;
   }
+
+  void writeSinceSealTo(ByteSink out) {
+    out.unsigned(weight).unsigned(events).signed(lagMs).unsigned(late ? 1 : 0);
+  }
+
+  void readSinceSealFrom(ByteSource in) {
+    weight = in.unsigned();
+    events = in.unsigned();
+    lagMs = in.signed();
+    late = in.unsigned() != 0;
+  }
 }

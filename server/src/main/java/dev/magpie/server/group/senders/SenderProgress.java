@@ -320,7 +320,10 @@ final class SenderProgress {
     }
     // What it dropped may be of the next window too.
     statedEvents = gaps.stream().anyMatch(gap -> gap.lastWindow() > window) ? statedEvents : 0;
-    undercutEvents = undercutWindow > window ? undercutEvents : 0;
+    if (undercutWindow <= window) {
+      undercutEvents = 0;
+      undercutWindow = 0;
+    }
     boolean keptUp =
         hasMarked(layout.startOf(window))
             && gaps.stream().noneMatch(gap -> gap.isOpen() && gap.touches(window - 1));
@@ -405,5 +408,14 @@ final class SenderProgress {
     undercutEvents = (int) in.unsigned();
     undercutWindow = in.signed();
     gaps = Stream.generate(() -> Gap.readFrom(in)).limit(in.count()).toList();
+  }
+
+  void writeSinceSealTo(ByteSink out) {
+    out.unsigned(redatedEvents).unsigned(doubted ? 1 : 0);
+  }
+
+  void readSinceSealFrom(ByteSource in) {
+    redatedEvents = (int) in.unsigned();
+    doubted = in.unsigned() != 0;
   }
 }

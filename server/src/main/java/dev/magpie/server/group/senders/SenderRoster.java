@@ -1,7 +1,10 @@
 package dev.magpie.server.group.senders;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
@@ -298,6 +301,18 @@ public final class SenderRoster {
             : Format10Roster.read(key, in, layout);
     if (entry != null) {
       entries.put(key, entry);
+    }
+  }
+
+  void writeSinceSealTo(ByteSink out) {
+    out.unsigned(entries.size());
+    entries.forEach(
+        (key, entry) -> entry.writeSinceSealTo(out.text(key.source()).text(key.session())));
+  }
+
+  void readSinceSealFrom(ByteSource in) {
+    for (int left = in.count(); left > 0; left--) {
+      requireNonNull(entries.get(new Sessions.Key(in.text(), in.text()))).readSinceSealFrom(in);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.magpie.server.group.senders;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -252,6 +255,29 @@ public final class Senders {
         in.unsigned();
       }
       default -> throw new IllegalArgumentException(item + " is not about senders");
+    }
+  }
+
+  /** The counts since the last seal. A checkpoint only sums them up, since a seal clears them. */
+  public byte[] sinceSeal() {
+    ByteSink out = new ByteSink(1024);
+    roster.writeSinceSealTo(out);
+    sessions.forEach(
+        (key, session) -> {
+          if (session.progress != null) {
+            session.progress.writeSinceSealTo(out.text(key.source()).text(key.session()));
+          }
+        });
+    return out.toBytes();
+  }
+
+  /** After the checkpoint of the same moment. */
+  public void loadSinceSeal(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes);
+    roster.readSinceSealFrom(in);
+    while (in.hasMore()) {
+      TrackedSession session = requireNonNull(sessions.get(new Sessions.Key(in.text(), in.text())));
+      requireNonNull(session.progress).readSinceSealFrom(in);
     }
   }
 }

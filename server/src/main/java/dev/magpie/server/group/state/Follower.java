@@ -1,6 +1,7 @@
 package dev.magpie.server.group.state;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.log.DurableMark;
@@ -11,6 +12,7 @@ import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.GroupLog;
 import dev.magpie.server.group.window.WindowPart;
 import dev.magpie.server.group.window.WindowRecorder;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a group's log as far as it is told. That can begin while another node still owns the
- * group, which leaves little to do at a takeover. It reads only durable entries, and those are the
- * same under every owner. Thread-safe.
+ * group, which leaves little to do at a takeover, and less if it begins with a {@link Snapshot}. It
+ * reads only durable entries, and those are the same under every owner. Thread-safe.
  */
 public final class Follower {
   private record Wish(long window, CompletableFuture<WindowPart> part) {}
@@ -31,8 +33,7 @@ public final class Follower {
   private final GroupMemory.Lease lease;
   private final LongSupplier published;
   // Each replay continues the one before. After a failure, the next starts afresh.
-  private CompletableFuture<GroupState.@Nullable Replayer> last =
-      CompletableFuture.completedFuture(null);
+  private CompletableFuture<@Nullable Replayer> last = CompletableFuture.completedFuture(null);
   // What the last replay went by. If an operator gives up the log's end, the next writer puts other
   // entries there, so no replay is continued past a writer that it has not heard of.
   private @Nullable DurableMark followed;
@@ -45,6 +46,13 @@ public final class Follower {
   private volatile long partBytes;
   // Only one replay runs at a time.
   private long largestEntryBytes;
+
+  // The last request for a snapshot, and the window in which it was made.
+  private CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
+  private long askedWindow = Long.MIN_VALUE;
+
+  // If the replay began with a snapshot, the first window that was open in it.
+  private volatile long skippedBelow = Long.MIN_VALUE;
 
   public Follower(Context context, int group, GroupMemory memory, LongSupplier published) {
     this.memory = memory;
@@ -65,12 +73,57 @@ public final class Follower {
     return replayedMs;
   }
 
+  /**
+   * Goes on with a replay that is under way. Otherwise it asks the owner for a snapshot to begin
+   * with, once in a window, and completes when that is loaded or not to be had.
+   */
+  public synchronized CompletableFuture<?> follow(DurableMark mark) {
+    DurableMark before = followed;
+    if (before != null && before.writer() == mark.writer() && !last.isCompletedExceptionally()) {
+      return catchUp(mark);
+    }
+    // Until a publisher is heard, only the log has the limits for slow events.
+    if (askedWindow != context.currentWindow()
+        && context.format() > Version.PREVIOUS_FORMAT
+        && published.getAsLong() >= context.firstWindow()) {
+      askedWindow = context.currentWindow();
+      asked =
+          context
+              .askOwner(Context.groupLog(group), new Snapshot.Query(group), Snapshot.TIMEOUT_MS)
+              .thenCompose(snapshot -> beginWith(snapshot, before))
+              .handle((loaded, failure) -> null);
+    }
+    return asked;
+  }
+
+  /** Unless a replay has begun since it was asked for. */
+  private synchronized CompletableFuture<?> beginWith(
+      Snapshot snapshot, @Nullable DurableMark before) {
+    if (term == null && last.isDone() && Objects.equals(followed, before)) {
+      followed = snapshot.mark();
+      last = leased(CompletableFuture.supplyAsync(() -> load(snapshot), context.compute()));
+    }
+    return last;
+  }
+
+  private Replayer load(Snapshot snapshot) {
+    // A table may have room for four times its keys.
+    lease.resizeOrFail(5L * snapshot.bytes().length);
+    GroupState state = new GroupState(context, group, context.firstWindow());
+    Replayer replayer = snapshot.loadInto(state, published.getAsLong());
+    reserve(state, 0);
+    skippedBelow = state.oldestOpen();
+    Steps.note(context, "loaded", Context.groupLog(group));
+    return replayer;
+  }
+
   /** Replays the entries below the mark, unless it is still busy with earlier ones. */
   public synchronized CompletableFuture<?> catchUp(DurableMark mark) {
     if (last.isDone()
         && mark.end() > 0
         && (!last.isCompletedExceptionally() || lease.isWorthTrying())) {
-      if (followed != null && followed.writer() != mark.writer()) {
+      boolean lacksPart = isPartWanted() && Objects.requireNonNull(wish).window() < skippedBelow;
+      if (lacksPart || (followed != null && followed.writer() != mark.writer())) {
         last = CompletableFuture.completedFuture(null);
       }
       // A log's last entry must be read from two copies, until the next one calls it durable.
@@ -109,17 +162,17 @@ public final class Follower {
       last = CompletableFuture.completedFuture(null);
     }
     partBytes = 0;
-    return lease.insist(taken, () -> replayAll(taken)).thenApply(GroupState.Replayer::finish);
+    return lease.insist(taken, () -> replayAll(taken)).thenApply(Replayer::finish);
   }
 
-  private synchronized CompletableFuture<GroupState.Replayer> replayAll(OwnerTerm taken) {
-    CompletableFuture<GroupState.Replayer> replayed = extend(taken.nextIndex(), false);
+  private synchronized CompletableFuture<Replayer> replayAll(OwnerTerm taken) {
+    CompletableFuture<Replayer> replayed = extend(taken.nextIndex(), false);
     // A further attempt starts afresh, and nothing must hold on to this one's state meanwhile.
     last = CompletableFuture.completedFuture(null);
     return replayed;
   }
 
-  private GroupState.Replayer grantWish(GroupState.Replayer replayer) {
+  private Replayer grantWish(Replayer replayer) {
     Wish current = wish;
     GroupState state = replayer.state();
     // After a takeover the recorder is the new owner's.
@@ -135,21 +188,25 @@ public final class Follower {
     return replayer;
   }
 
-  private CompletableFuture<GroupState.Replayer> extend(long end, boolean mayBeAhead) {
-    return last.exceptionally(failure -> null)
-        .thenCompose(
-            replayer ->
-                replayer == null || (replayer.next() > end && !mayBeAhead)
-                    ? begin(end)
-                    : CompletableFuture.completedFuture(replayer))
-        .thenCompose(
-            replayer -> {
-              reserve(replayer.state(), readBytes(end - replayer.next()));
-              return replay(replayer, end).thenApply(done -> replayer);
-            })
-        .whenComplete(
-            (replayer, failure) ->
-                lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
+  private CompletableFuture<Replayer> extend(long end, boolean mayBeAhead) {
+    return leased(
+        last.exceptionally(failure -> null)
+            .thenCompose(
+                replayer ->
+                    replayer == null || (replayer.next() > end && !mayBeAhead)
+                        ? begin(end)
+                        : CompletableFuture.completedFuture(replayer))
+            .thenCompose(
+                replayer -> {
+                  reserve(replayer.state(), readBytes(end - replayer.next()));
+                  return replay(replayer, end).thenApply(done -> replayer);
+                }));
+  }
+
+  private CompletableFuture<Replayer> leased(CompletableFuture<Replayer> step) {
+    return step.whenComplete(
+        (replayer, failure) ->
+            lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
   }
 
   /**
@@ -161,7 +218,7 @@ public final class Follower {
     return term == null ? Math.min(mostBytes, Math.max(0, entries) * largestEntryBytes) : mostBytes;
   }
 
-  private CompletableFuture<Void> replay(GroupState.Replayer replayer, long end) {
+  private CompletableFuture<Void> replay(Replayer replayer, long end) {
     long entries = end - replayer.next();
     return log.scan(replayer.next(), end)
         .forEach(
@@ -194,8 +251,9 @@ public final class Follower {
     }
   }
 
-  private CompletableFuture<GroupState.Replayer> begin(long end) {
+  private CompletableFuture<Replayer> begin(long end) {
     Steps.note(context, "replaying", Context.groupLog(group));
+    skippedBelow = Long.MIN_VALUE;
     if (end == 0) {
       return CompletableFuture.completedFuture(replayer(context.firstWindow(), 0));
     }
@@ -213,7 +271,7 @@ public final class Follower {
   }
 
   /** Without the log's last entry or its first, only a replay of all that is kept will do. */
-  private CompletableFuture<GroupState.Replayer> beginDespiteLoss(Throwable failure) {
+  private CompletableFuture<Replayer> beginDespiteLoss(Throwable failure) {
     boolean expired =
         Loop.cause(failure) instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED;
     if (!expired && LostEntries.in(failure) == null) {
@@ -233,16 +291,16 @@ public final class Follower {
   }
 
   /** Sessions come from the checkpoint and what follows it; a window may begin earlier. */
-  private CompletableFuture<GroupState.Replayer> beginAt(long window, GroupEntry tail, long end) {
+  private CompletableFuture<Replayer> beginAt(long window, GroupEntry tail, long end) {
     return log.startOf(window, end)
         .thenApply(start -> replayer(window, Math.min(start, tail.checkpoint())));
   }
 
-  private GroupState.Replayer replayer(long window, long index) {
-    return new GroupState(context, group, window).new Replayer(index);
+  private Replayer replayer(long window, long index) {
+    return new Replayer(new GroupState(context, group, window), index);
   }
 
-  private void apply(GroupEntry entry, GroupState.Replayer replayer) {
+  private void apply(GroupEntry entry, Replayer replayer) {
     OwnerTerm taken = term;
     if (taken != null) {
       if (taken.hasEnded()) {

@@ -33,6 +33,8 @@ import dev.magpie.server.retention.Stamp;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.suspect.SuspectSummary;
 import dev.magpie.summary.view.View;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,17 +62,8 @@ import java.util.function.Supplier;
  * so is every entry that has events of it.
  */
 public final class GroupState {
-  /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
-  private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
-
   /** A seal that comes this long after its grace was held up by more than a busy thread. */
   private static final long LATE_SEAL_MS = 200;
-
-  /** While the disks are full, a checkpoint waits for this multiple of the sessions' heap bytes. */
-  private static final int RARITY_WITHOUT_ROOM = 64;
-
-  /** A third of the silence after which the next owner would forget a session's batches. */
-  private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
 
   private final Context context;
   private final FoldSettings foldSettings;
@@ -84,6 +77,7 @@ public final class GroupState {
   // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   private final LoggedLimits loggedLimits = new LoggedLimits();
+  private final CheckpointSchedule schedule = new CheckpointSchedule();
   // Invariant: the windows from this one on have all their durable events in the recorders.
   private long recordedFrom;
   private SourcesBehind lastSeal = SourcesBehind.NONE;
@@ -94,11 +88,6 @@ public final class GroupState {
   private long reached;
   private long checkpoint;
   private Stamp stamp = Stamp.NONE;
-  private long checkpointServedMs;
-  private long checkpointBytes;
-  // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
-  private long bytesSinceCheckpoint;
-  private long unloggedRetries;
   private boolean mayLackRoster;
   private long lastEntryMs;
   private long caughtUpMs;
@@ -120,145 +109,137 @@ public final class GroupState {
     this.recordedFrom = firstWindow;
   }
 
-  /** Brings the state up to date with the entries of other terms. */
-  public final class Replayer {
-    // The parts of a checkpoint, by index. Those of a torn one are never loaded.
-    private final NavigableMap<Long, byte[]> parts = new TreeMap<>();
-    private long next;
-    private boolean checkpointLoaded;
-    private boolean afterLoss;
-    private EntryReader reader = new EntryReader();
-
-    /**
-     * The entries from this index on must hold a complete checkpoint, and the windows to record.
-     */
-    public Replayer(long from) {
-      this.next = from;
+  /** Takes what an entry of another term says beside its batches, lists and checkpoint. */
+  void follow(GroupEntry entry, long published) {
+    checkState(entry.format() >= format, "a log went back to an earlier format");
+    format = entry.format();
+    long below = entry.open().oldest();
+    if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
+      // Only a checkpoint tells whether a fault was the cause.
+      senders().roster().noteFault(entry.timeMs());
     }
+    noteSeal(below, entry.behind(), entry.timeMs());
 
-    long next() {
-      return next;
-    }
+    lastEntryMs = entry.timeMs();
+    caughtUpMs = entry.timeMs() + entry.catchUpMs();
+    reached = entry.reached();
+    checkpoint = entry.checkpoint();
+    stamp = entry.stamp();
 
-    GroupState state() {
-      return GroupState.this;
-    }
+    // Of the sealed windows, only the last is worth its memory, and only until it is published.
+    // Nor is an open one that has been published without this group.
+    dropRecordersBelow(Math.max(oldestOpen - 1, published + 1));
 
-    /** Steps over entries that were given up. The next entry tells what they may have held. */
-    void skipLost(long end) {
-      next = end;
-      afterLoss = true;
-      reader = new EntryReader();
-      lists = LiveLists.NONE;
-      parts.clear();
-      // If the checkpoint is among them, the batches from here on are all that can be known.
-      checkpointLoaded = true;
-    }
-
-    /** The state, for an owner that continues the log from here. */
-    GroupState finish() {
-      readerBytes = 0;
-      if (afterLoss) {
-        reached = Math.max(reached, openWindows().newest());
-        noteLoss(reached, context.timeMs());
+    switch (entry.kind()) {
+      case BATCHES -> schedule.noteLogged(entry.itemBytes());
+      case SEAL -> {
+        schedule.noteSeal();
+        ageSessions(entry.timeMs());
       }
-      return GroupState.this;
-    }
-
-    /** The lost entries reached no further than this window, and were made before this time. */
-    private void noteLoss(long window, long timeMs) {
-      afterLoss = false;
-      lostBelow = Math.max(lostBelow, window + 1);
-      dropRecordersBelow(lostBelow);
-      sessions().noteLoss(timeMs);
-    }
-
-    public void apply(GroupEntry entry, long published) {
-      if (afterLoss) {
-        // A sender's clock may be a little fast.
-        noteLoss(entry.reached(), entry.timeMs() + context.layout().windowMs());
-      }
-      checkState(entry.format() >= format, "a log went back to an earlier format");
-      format = entry.format();
-      long below = entry.open().oldest();
-      if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
-        // Only a checkpoint tells whether a fault was the cause.
-        senders().roster().noteFault(entry.timeMs());
-      }
-      noteSeal(below, entry.behind(), entry.timeMs());
-      lastEntryMs = entry.timeMs();
-      caughtUpMs = entry.timeMs() + entry.catchUpMs();
-      reached = entry.reached();
-      checkpoint = entry.checkpoint();
-      stamp = entry.stamp();
-      // Of the sealed windows, only the last is worth its memory, and only until it is published.
-      // Nor is an open one that has been published without this group.
-      dropRecordersBelow(Math.max(oldestOpen - 1, published + 1));
-      switch (entry.kind()) {
-        case BATCHES -> bytesSinceCheckpoint += entry.itemBytes();
-        case SEAL, UNTIMELY_SEAL -> {
-          bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
-          if (entry.kind() == GroupEntry.Kind.SEAL) {
-            ageSessions(entry.timeMs());
-          }
-          // A new owner seals first, so this follows every checkpoint that is torn and not redone.
-          parts.clear();
-        }
-        case ATTRIBUTES ->
-            saved.setSpanAttributes(
-                AttributeSchedule.readFrom(new ByteSource(entry.items().get(0))));
-        case RETRIES -> {
-          bytesSinceCheckpoint += entry.itemBytes();
-          for (ByteSource in = new ByteSource(entry.items().get(0)); in.hasMore(); ) {
-            sessions().endSilenceOf(in.text(), in.text());
-          }
-        }
-        case LISTS -> {}
-        case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
-        case CHECKPOINT_END -> {
-          parts.put(next, entry.items().get(0));
-          loadCheckpoint();
+      case UNTIMELY_SEAL -> schedule.noteSeal();
+      case ATTRIBUTES ->
+          saved.setSpanAttributes(AttributeSchedule.readFrom(new ByteSource(entry.items().get(0))));
+      case RETRIES -> {
+        schedule.noteLogged(entry.itemBytes());
+        for (ByteSource in = new ByteSource(entry.items().get(0)); in.hasMore(); ) {
+          sessions().endSilenceOf(in.text(), in.text());
         }
       }
-      if (published < context.firstWindow()) {
-        loggedLimits.note(entry.slowUsIn(window -> true));
-      } else {
-        loggedLimits.forget();
-      }
-      List<? extends BatchHead> heads = entry.heads();
-      for (BatchHead batch : heads) {
-        if (checkpointLoaded) {
-          saved.add(batch, entry.open(), next);
-          senders().noteSaved(batch, entry.open(), entry.timeMs());
-        }
-      }
-      summarise(entry, batchesToRecord(entry, heads));
-      lists = reader.lists();
-      readerBytes = reader.heapBytes() - lists.heapBytes();
-      next++;
+      case LISTS, CHECKPOINT_PART, CHECKPOINT_END -> {}
     }
 
-    /** Whoever lacks the start of a run lacks events of each window that the run has reached. */
-    private List<LoggedBatch> batchesToRecord(GroupEntry entry, List<? extends BatchHead> heads) {
-      reader.pass(entry);
-      List<LoggedBatch> batches = reached < recordedFrom ? null : reader.tryToRead(entry, heads);
-      if (batches == null) {
-        dropRecordersBelow(reached + 1);
-      }
-      return Objects.requireNonNullElse(batches, List.of());
+    if (published < context.firstWindow()) {
+      loggedLimits.note(entry.slowUsIn(window -> true));
+    } else {
+      loggedLimits.forget();
     }
+  }
 
-    private void loadCheckpoint() {
-      // Otherwise the replay began in the middle of it, and a later one is still to come.
-      if (parts.containsKey(checkpoint)) {
-        saved = nothingSaved();
-        parts.tailMap(checkpoint).values().forEach(saved::load);
-        noteCheckpoint(parts.tailMap(checkpoint).values());
-        mayLackRoster = format < Version.FORMAT && senders().roster().isEmpty();
-        checkpointLoaded = true;
-      }
-      parts.clear();
-    }
+  /**
+   * Takes the lists that a replay has come to, and what it holds of earlier entries beside them.
+   */
+  void followLists(LiveLists live, long otherBytes) {
+    lists = live;
+    readerBytes = otherBytes;
+  }
+
+  void loadCheckpoint(Collection<byte[]> parts) {
+    saved = nothingSaved();
+    parts.forEach(saved::load);
+    schedule.noteCheckpoint(parts, stamp);
+    mayLackRoster = format < Version.FORMAT && senders().roster().isEmpty();
+  }
+
+  /** Entries were given up just before this one. A sender's clock may be a little fast. */
+  void noteLossBefore(GroupEntry entry) {
+    noteLoss(entry.reached(), entry.timeMs() + context.layout().windowMs());
+  }
+
+  /** The lost entries reached no further than this window, and were made before this time. */
+  private void noteLoss(long window, long timeMs) {
+    lostBelow = Math.max(lostBelow, window + 1);
+    dropRecordersBelow(lostBelow);
+    sessions().noteLoss(timeMs);
+  }
+
+  /** The log's last entries were given up. */
+  void noteLostEnd() {
+    reached = Math.max(reached, openWindows().newest());
+    noteLoss(reached, context.timeMs());
+  }
+
+  /** Whether a {@link Snapshot} can be had, and takes less than a replay. */
+  boolean isWorthASnapshot() {
+    return format > Version.PREVIOUS_FORMAT && schedule.isOutweighed(saved);
+  }
+
+  /** What a {@link Snapshot} has beside the sessions, the lists and the recorders. */
+  void writeTo(WireWriter out) {
+    GroupEntry.Kind kind = GroupEntry.Kind.LISTS;
+    long catchUpMs = caughtUpMs - lastEntryMs;
+    out.writeSized(
+        new GroupEntry(
+                format,
+                kind,
+                openWindows(),
+                reached,
+                checkpoint,
+                stamp,
+                lastEntryMs,
+                catchUpMs,
+                lastSeal,
+                NewLimits.NONE,
+                List.of())
+            .toBytes());
+    out.writeSignedVarint(firstOfLastSeal);
+    out.writeSignedVarint(lostBelow);
+    // A sealed window's recorder is the owner's fold's.
+    out.writeSignedVarint(Math.max(recordedFrom, oldestOpen));
+    schedule.writeTo(out);
+  }
+
+  /** Makes an empty state go on as the one would that wrote this, and had these sessions. */
+  void load(WireReader in, List<byte[]> sessions, long published) {
+    follow(GroupEntry.parse(in.readSized()), published);
+    loadCheckpoint(sessions);
+    firstOfLastSeal = in.readSignedVarint();
+    lostBelow = in.readSignedVarint();
+    dropRecordersBelow(in.readSignedVarint());
+    schedule.load(in);
+  }
+
+  /** Those of the open windows, in order. */
+  Collection<WindowRecorder> openRecorders() {
+    return recorders.tailMap(Math.max(recordedFrom, oldestOpen)).values();
+  }
+
+  WindowRecorder recorderOf(long window) {
+    return recorders.computeIfAbsent(window, this::newRecorder);
+  }
+
+  /** The latest window that an entry has reached. */
+  long reached() {
+    return reached;
   }
 
   private SavedBatches nothingSaved() {
@@ -312,7 +293,7 @@ public final class GroupState {
     return saved.senders();
   }
 
-  /** The cluster's time at the last entry that was replayed. */
+  /** The cluster's time at the last entry. */
   public long lastEntryMs() {
     return lastEntryMs;
   }
@@ -345,7 +326,7 @@ public final class GroupState {
 
   /** The served time of the last checkpoint. */
   public long checkpointServedMs() {
-    return checkpointServedMs;
+    return schedule.lastServedMs();
   }
 
   /** A new owner may know of fewer published windows than the last one did. */
@@ -428,7 +409,7 @@ public final class GroupState {
             : BatchItems.ofFormat10(batches, regions);
     GroupEntry entry =
         newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, items).stating(limits);
-    bytesSinceCheckpoint += entry.itemBytes();
+    schedule.noteLogged(entry.itemBytes());
     log.accept(entry);
     long recorded = summarise(entry, coded ? logged : new EntryReader().read(entry));
     views.add(entry, logged);
@@ -446,8 +427,7 @@ public final class GroupState {
     SlowLimits inForce = loggedLimits.unless(planned).orFixed(context.settings().slowMs());
     List<NewLimits.Limit> limits = new ArrayList<>();
     for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
-      for (String region :
-          recorders.computeIfAbsent(window, this::newRecorder).regionsWithoutLimit(batches, open)) {
+      for (String region : recorderOf(window).regionsWithoutLimit(batches, open)) {
         long slowUs = inForce.of(region, window);
         if (slowUs != SuspectSummary.NO_LIMIT) {
           int number = numbers.computeIfAbsent(region, unknown -> numbers.size());
@@ -461,7 +441,7 @@ public final class GroupState {
   /** Returns whether it ends a session's silence, of which the next owner must learn. */
   public boolean noteRetry(BatchHead batch) {
     boolean wasSilent = sessions().noteRetry(batch);
-    unloggedRetries += wasSilent ? 1 : 0;
+    schedule.noteUnloggedRetries(wasSilent ? 1 : 0);
     return wasSilent;
   }
 
@@ -470,12 +450,12 @@ public final class GroupState {
    * an owner that misses a retry may forget the session's batches sooner, which is always safe.
    */
   public void logRetries(List<BatchId> retried, Consumer<GroupEntry> log) {
-    unloggedRetries -= retried.size();
+    schedule.noteUnloggedRetries(-retried.size());
     for (List<BatchId> some :
         Lists.partition(retried, GroupEntry.FULL_BYTES / (2 * Names.MAX_BYTES))) {
       ByteSink item = new ByteSink(64);
       some.forEach(id -> item.text(id.source()).text(id.session()));
-      bytesSinceCheckpoint += item.size();
+      schedule.noteLogged(item.size());
       log.accept(
           newEntry(
               GroupEntry.Kind.RETRIES, openWindows(), SourcesBehind.NONE, List.of(item.toBytes())));
@@ -483,9 +463,9 @@ public final class GroupState {
   }
 
   /** The entry that makes this the schedule of the spans' attributes. */
-  public GroupEntry decide(AttributeSchedule schedule) {
-    saved.setSpanAttributes(schedule);
-    byte[] item = schedule.writeTo(new ByteSink(128)).toBytes();
+  public GroupEntry decide(AttributeSchedule attributes) {
+    saved.setSpanAttributes(attributes);
+    byte[] item = attributes.writeTo(new ByteSink(128)).toBytes();
     return newEntry(GroupEntry.Kind.ATTRIBUTES, openWindows(), SourcesBehind.NONE, List.of(item));
   }
 
@@ -523,14 +503,18 @@ public final class GroupState {
       }
     }
     OpenWindows open = openWindows();
-    bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
-    List<byte[]> parts = isCheckpointDue(hasRoom) ? saved.checkpoint(format) : List.of();
+    schedule.noteSeal();
+    boolean isDue = schedule.isDue(saved, stamp, hasRoom, context.retentionMs());
+    List<byte[]> parts = isDue ? saved.checkpoint(format) : List.of();
     // If the disks refused it, the log would never be served long enough for anything to expire.
-    if (parts.isEmpty() || (!hasRoom && saved.heapBytes() > 0 && bytesOf(parts) > fittingBytes)) {
+    if (parts.isEmpty()
+        || (!hasRoom
+            && saved.heapBytes() > 0
+            && CheckpointSchedule.bytesOf(parts) > fittingBytes)) {
       entries.add(newEntry(seal, open, behind, List.of()));
       return entries;
     }
-    noteCheckpoint(parts);
+    schedule.noteCheckpoint(parts, stamp);
     for (int part = 0; part < parts.size(); part++) {
       boolean last = part == parts.size() - 1;
       if (last) {
@@ -569,7 +553,8 @@ public final class GroupState {
   private GroupEntry newEntry(
       GroupEntry.Kind kind, OpenWindows open, SourcesBehind behind, List<byte[]> items) {
     checkState(reached >= open.oldest(), "an entry must reach its oldest open window");
-    long nowMs = context.timeMs();
+    lastEntryMs = context.timeMs();
+    caughtUpMs = Math.max(lastEntryMs, ownersCaughtUpMs.applyAsLong(lastEntryMs));
     return new GroupEntry(
         format,
         kind,
@@ -577,44 +562,11 @@ public final class GroupState {
         reached,
         checkpoint,
         stamp,
-        nowMs,
-        Math.max(0, ownersCaughtUpMs.applyAsLong(nowMs) - nowMs),
+        lastEntryMs,
+        caughtUpMs - lastEntryMs,
         behind,
         NewLimits.NONE,
         items);
-  }
-
-  /**
-   * Senders decide how large a checkpoint is. So a large one waits until as much else has been
-   * logged, which at most doubles both what is written and what a new owner reads. Retries without
-   * an entry shorten that wait to five minutes.
-   *
-   * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
-   * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
-   * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
-   */
-  private boolean isCheckpointDue(boolean hasRoom) {
-    long ageMs = stamp.servedMs() - checkpointServedMs;
-    boolean retriesAreDue = unloggedRetries > 0 && ageMs >= RETRIES_LOGGED_WITHIN_MS;
-    if (hasRoom && retriesAreDue) {
-      return true;
-    }
-    // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
-    long bytes = Math.min(checkpointBytes, saved.heapBytes());
-    boolean holdsUpTrimming = ageMs > context.retentionMs();
-    return bytesSinceCheckpoint
-        >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * saved.heapBytes());
-  }
-
-  private void noteCheckpoint(Collection<byte[]> parts) {
-    checkpointServedMs = stamp.servedMs();
-    checkpointBytes = bytesOf(parts);
-    bytesSinceCheckpoint = 0;
-    unloggedRetries = 0;
-  }
-
-  private static long bytesOf(Collection<byte[]> parts) {
-    return parts.stream().mapToLong(part -> part.length).sum();
   }
 
   /** Where the last complete checkpoint begins. */
@@ -623,11 +575,11 @@ public final class GroupState {
   }
 
   /** Adds the batches of an entry to their windows, and returns how many events those took. */
-  private long summarise(GroupEntry entry, List<LoggedBatch> batches) {
+  long summarise(GroupEntry entry, List<LoggedBatch> batches) {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
-      recorders.computeIfAbsent(window, this::newRecorder);
+      recorderOf(window);
     }
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
@@ -646,7 +598,7 @@ public final class GroupState {
     }
     long last = Math.min(open.newest(), context.layout().windowOf(batch.latestMs()));
     for (long window = open.oldest(); window <= Math.max(last, open.oldest()); window++) {
-      WindowRecorder recorder = recorders.computeIfAbsent(window, this::newRecorder);
+      WindowRecorder recorder = recorderOf(window);
       if (recorder.mayCount(batch, open)) {
         found.add(recorder);
       }

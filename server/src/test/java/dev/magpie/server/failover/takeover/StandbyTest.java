@@ -43,7 +43,7 @@ class StandbyTest {
   // It is the first in line.
   private final Standby standby;
   private long nowMs;
-  private double windowProgress;
+  private double windowProgress = 0.99;
 
   StandbyTest() {
     TreeMap<String, Member> members = new TreeMap<>();
@@ -115,22 +115,22 @@ class StandbyTest {
   }
 
   @Test
-  void followingBeginsEarlyInAWindowAndRestsWhileAResultIsDue() {
-    assertThat(DoubleStream.of(0.7, 0.9, 1.1, 0.1, 0.7, 0.9, 1.1, 0.7).mapToObj(this::followsAt))
-        .containsExactly(false, false, false, true, true, true, false, true);
+  void itFollowsOnlyNearAWindowsEndAndRestsWhileAResultIsDue() {
+    assertThat(DoubleStream.of(0.1, 0.1, 0.8, 0.94, 0.99, 1.1, 0.1, 0.94).mapToObj(this::followsAt))
+        .containsExactly(false, false, false, true, true, false, false, true);
   }
 
   @Test
-  void aWindowIsLeftOutIfTheLastResultHasTakenMostOfIt() {
-    assertThat(DoubleStream.of(0.1, 0.2, 1.8, 0.8, 1.1, 0.1).mapToObj(this::followsAt))
-        .endsWith(true, false, false, false, true);
+  void aWindowIsFollowedEvenIfTheLastResultHasTakenMostOfIt() {
+    assertThat(DoubleStream.of(0.1, 0.2, 1.8, 0.94, 1.1).mapToObj(this::followsAt))
+        .endsWith(false, true, false);
   }
 
   /** Only the first standby follows an owner that is well. */
   private boolean isFirstAfterMovingTo(int place) {
     tick();
     standby.moveTo(place);
-    return followsAt(0);
+    return followsAt(0.99);
   }
 
   private boolean followsAt(double progress) {

@@ -16,6 +16,7 @@ import dev.magpie.server.group.entry.NewLimits;
 import dev.magpie.server.group.entry.Shortfall.Totals;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.group.state.GroupState;
+import dev.magpie.server.group.state.Replayer;
 import dev.magpie.server.retention.Stamp;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ class ShortfallsTest {
             behind,
             NewLimits.NONE,
             state.saved().checkpoint(Version.PREVIOUS_FORMAT));
-    state.new Replayer(0).apply(checkpoint, -1);
+    new Replayer(state, 0).apply(checkpoint, -1);
 
     new Shortfalls(context, state, null, null, null, null);
 

@@ -169,7 +169,7 @@ class CheckpointTest {
     int from = (int) owner.checkpoint();
     save(List.of(batchOf("before")), SlowLimits.NONE.orElse(region -> 300L));
     seal(true);
-    GroupState.Replayer replayer = newState().new Replayer(from);
+    Replayer replayer = new Replayer(newState(), from);
     log.subList(from, log.size())
         .forEach(entry -> replayer.apply(GroupEntry.parse(entry.toBytes()), -1));
     owner = replayer.finish();
@@ -199,7 +199,7 @@ class CheckpointTest {
 
   private GroupState replay() {
     int from = (int) log.get(log.size() - 1).checkpoint();
-    GroupState.Replayer replayer = newState().new Replayer(from);
+    Replayer replayer = new Replayer(newState(), from);
     log.subList(from, log.size())
         .forEach(entry -> replayer.apply(GroupEntry.parse(entry.toBytes()), window));
     return replayer.state();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
@@ -14,12 +15,19 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Ownership;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.DirectLoop;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.Directories;
 import dev.magpie.server.group.NoPeers;
@@ -35,7 +43,11 @@ import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,7 +196,7 @@ class FollowerTest {
         SlowLimits.NONE,
         entry -> log.append(entry.toBytes()));
     if (byAnEarlierOwner) {
-      GroupState.Replayer earlier = new GroupState(context, 0, 0).new Replayer(0);
+      Replayer earlier = new Replayer(new GroupState(context, 0, 0), 0);
       log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
       earlier
           .finish()
@@ -208,6 +220,122 @@ class FollowerTest {
       assertThat(sources.behindNames())
           .isEqualTo(window < 2 ? List.of("api") : List.of("web", "api"));
     }
+  }
+
+  @Test
+  void aTakeoverAfterASnapshotReadsOnlyTheLaterEntries() {
+    Standby standby = new Standby();
+    standby.answer.complete(snapshot());
+    save("later");
+    log.firstRead = Long.MAX_VALUE;
+
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "before", "later");
+    assertThat(log.firstRead).isEqualTo(log.entries.size() - 1);
+  }
+
+  @Test
+  void aSnapshotOfEntriesThatAnotherWriterHasReplacedIsNotUsed() {
+    Standby standby = new Standby();
+    standby.answer.complete(snapshot());
+    log.entries.remove(log.entries.size() - 1);
+    log.writer++;
+    save("later");
+
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "later");
+  }
+
+  @Test
+  void aDamagedSnapshotIsNotUsed() {
+    Standby standby = new Standby();
+    Snapshot snapshot = snapshot();
+    snapshot.bytes()[40] ^= 1;
+    standby.answer.complete(snapshot);
+
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "before");
+  }
+
+  @Test
+  void aTakeoverDoesNotWaitForASnapshot() {
+    assertThat(new Standby().knownAfterTakeOver()).containsExactly("first", "before");
+  }
+
+  @Test
+  void aPartThatWasSealedBeforeTheSnapshotIsMadeFromTheLog() {
+    Standby standby = new Standby();
+    seal(2);
+    standby.answer.complete(snapshot());
+
+    CompletableFuture<WindowPart> part = standby.follower.partOf(1);
+    standby.follower.catchUp(log.mark());
+    assertThat(part.getNow(null).summaries().events()).isEqualTo(1);
+  }
+
+  @Test
+  void aStateIsSentOnlyOnceItsEntriesAreDurable() {
+    OwnerTerm term = new OwnerTerm("group-0", 3, new DirectLoop());
+    term.takeOver(log, () -> {});
+    log.durable = new CompletableFuture<>();
+    term.append(new byte[1], () -> {});
+
+    CompletableFuture<Snapshot> sent =
+        Snapshot.take(owner, term, new GroupMemory(1 << 30, () -> 0, 0));
+    assertThat(sent).isNotDone();
+    log.durable.complete(null);
+    assertThat(sent).isCompleted();
+  }
+
+  /** It has asked for a snapshot of window 1, which has one batch. */
+  private final class Standby {
+    final CompletableFuture<Snapshot> answer = new CompletableFuture<>();
+    final Follower follower;
+
+    Standby() {
+      owner.sessions().add(batchOf("first"), owner.openWindows());
+      seal(1);
+      owner.sessions().add(batchOf("before"), owner.openWindows());
+      save("before");
+      Member member = new Member("o", "o", null, Set.of(), "o", "o", "o", Availability.READY);
+      ClusterView view =
+          new ClusterView(
+              new TreeMap<>(Map.of("o", member)),
+              Set.of("o"),
+              new TreeMap<>(Map.of("group-0", new Ownership("o", 1))),
+              Guidance.NONE);
+      Context asking =
+          new Context(
+              "n",
+              settings,
+              0,
+              Reflection.newProxy(Directory.class, (proxy, method, arguments) -> view),
+              log,
+              Reflection.newProxy(
+                  Peers.class,
+                  (proxy, method, arguments) -> arguments == null ? Version.FORMAT : answer),
+              context.clock(),
+              context.compute(),
+              context.heap());
+      follower = new Follower(asking, 0, new GroupMemory(1 << 30, () -> 0, 0), () -> 0);
+      assertThat(follower.follow(log.mark())).isNotDone();
+    }
+
+    List<String> knownAfterTakeOver() {
+      OwnerTerm term = new OwnerTerm("group-0", 3, new DirectLoop());
+      term.takeOver(log, () -> {});
+      SavedBatches known = follower.finish(term).getNow(null).saved();
+      return Stream.of("first", "before", "later")
+          .filter(session -> assignmentOf(known, session) != null)
+          .toList();
+    }
+  }
+
+  private Snapshot snapshot() {
+    return new Snapshot(log.mark(), Snapshot.write(owner, log.start(), size -> true).orElseThrow());
+  }
+
+  private void seal(long below) {
+    owner
+        .sealBelow(below, log.start(), true, Long.MAX_VALUE, unused -> SourcesBehind.NONE)
+        .forEach(entry -> log.append(entry.toBytes()));
   }
 
   private Shortfalls shortfallsOf(GroupState state) {
@@ -251,6 +379,8 @@ class FollowerTest {
     final List<byte[]> entries = new ArrayList<>();
     long writer;
     int reads;
+    long firstRead;
+    CompletableFuture<Void> durable = completedFuture(null);
     int lost = -1;
 
     @Override
@@ -262,6 +392,7 @@ class FollowerTest {
     @Override
     public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
       reads++;
+      firstRead = Math.min(firstRead, from);
       if (from == lost) {
         return CompletableFuture.failedFuture(new LostEntries(log, from, from + 1));
       }
@@ -308,7 +439,7 @@ class FollowerTest {
     @Override
     public CompletableFuture<Void> append(byte[] entry) {
       entries.add(entry);
-      return completedFuture(null);
+      return durable;
     }
 
     @Override

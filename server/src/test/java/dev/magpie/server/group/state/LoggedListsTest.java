@@ -192,7 +192,7 @@ class LoggedListsTest {
       from++;
     }
     from = (int) Math.min(from, GroupEntry.parseHead(log.get(end - 1)).checkpoint());
-    GroupState.Replayer replayer = newState(first).new Replayer(from);
+    Replayer replayer = new Replayer(newState(first), from);
     log.subList(from, end).forEach(entry -> replayer.apply(GroupEntry.parse(entry), first - 1));
     assertThat(replayer.state().sessions().nextSequenceOf("api", BatchId.RAW)).isEqualTo(sequence);
     return replayer.finish();

@@ -95,13 +95,6 @@ final class BookieService implements LocalBookie, AutoCloseable {
     return !request.to().equals(self) || bookie.guard().hearOf(request.run());
   }
 
-  @Override
-  public List<LedgerEntry> readAtOnce(Request request) {
-    return isMisaddressed(request)
-        ? List.of()
-        : bookie.findRecent(request.ledger(), request.entryId(), request.argument());
-  }
-
   private void handOver(Executor threads, Request request, ByteBuf body, Responder responder) {
     int size = body.retain().readableBytes();
     Runnable letGo =

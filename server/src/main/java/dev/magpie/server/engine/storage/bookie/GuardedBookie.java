@@ -195,11 +195,6 @@ final class GuardedBookie implements LocalStore {
     return new Extent(entries, tails.openLedgerOf(tailKey), !guard.isWhole(ledger));
   }
 
-  /** See {@link LedgerStore#readRecent}. */
-  List<LedgerEntry> findRecent(long ledger, long from, int count) {
-    return store.readRecent(ledger, from, count);
-  }
-
   /** Throws if it cannot tell just now. */
   Found find(long ledger, long entryId) throws IOException {
     try (OpenFiles open = new OpenFiles()) {

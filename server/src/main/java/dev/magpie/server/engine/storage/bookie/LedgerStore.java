@@ -10,7 +10,6 @@ import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.contracts.runtime.DiskCalls;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Threads;
-import dev.magpie.server.contracts.runtime.TickSchedule;
 import dev.magpie.server.engine.storage.bookie.LedgerFiles.Appender;
 import dev.magpie.server.engine.storage.bookie.LedgerFiles.DamagedException;
 import dev.magpie.server.engine.storage.bookie.PendingEntries.Pending;
@@ -63,8 +62,6 @@ final class LedgerStore implements AutoCloseable {
   private static final long MAX_UNWRITTEN_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_UNINDEXED = 1 << 17;
-  private static final long MAX_RECENT_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   private interface Step {
     void run() throws IOException, InterruptedException;
@@ -78,7 +75,6 @@ final class LedgerStore implements AutoCloseable {
   private final Compactor compactor;
   private final StoreJournal journal;
   private final FileWatch watch;
-  private final RecentEntries recent = new RecentEntries(MAX_RECENT_BYTES, TickSchedule::nowMs);
   private final Set<Long> ledgers = ConcurrentHashMap.newKeySet();
   private final Set<Long> toDelete = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
@@ -184,7 +180,6 @@ final class LedgerStore implements AutoCloseable {
               whenDone.accept(ok);
             });
     pending.add(added, appended);
-    recent.note(entry);
     bytesSinceCheckpoint += HEADER_BYTES + size;
     return added;
   }
@@ -258,11 +253,6 @@ final class LedgerStore implements AutoCloseable {
     return entry.pointer != null
         ? filesOf(ledger).read(entryId, entry.pointer, open)
         : filesOf(ledger).read(entryId, requireNonNull(entry.slot), open);
-  }
-
-  /** Up to so many entries from this one on, if they have just come. Never blocks. */
-  List<LedgerEntry> readRecent(long ledger, long from, int count) {
-    return failure.get() == null ? recent.read(ledger, from, count) : List.of();
   }
 
   /** Whether the journal has synced every entry of the ledger that is served. */

@@ -8,7 +8,6 @@ import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
-import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.net.DirectShares;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Operation;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
@@ -173,12 +172,6 @@ public final class BookieConnections implements Bookies {
       String node, long ledger, long from, long to) {
     int count = (int) Math.min(to - from, MAX_READ_ENTRIES);
     Request request = requestTo(node, Operation.READ, ledger, from, count, 0);
-    LocalBookie own = local.get(node);
-    List<LedgerEntry> recent = own == null ? List.of() : own.readAtOnce(request);
-    if (!recent.isEmpty()) {
-      ResumeGuard.haltIfResumed();
-      return completedFuture(Optional.of(recent));
-    }
     CompletableFuture<Optional<ByteBuf>> answer = new CompletableFuture<>();
     CompletableFuture<Optional<List<LedgerEntry>>> entries =
         answer.thenApplyAsync(its -> its.map(body -> rowIn(unqueued(body), ledger, from)), readers);

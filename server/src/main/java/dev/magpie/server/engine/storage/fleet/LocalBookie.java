@@ -1,7 +1,6 @@
 package dev.magpie.server.engine.storage.fleet;
 
 import io.netty.buffer.ByteBuf;
-import java.util.List;
 
 /** A bookie that runs in this process. Thread-safe. */
 public interface LocalBookie {
@@ -11,7 +10,4 @@ public interface LocalBookie {
    * @param body an intact entry, or empty
    */
   void handle(BookieFrames.Request request, ByteBuf body, Responder responder);
-
-  /** Its answer to a read, if that begins with entries that it has in memory. Otherwise none. */
-  List<LedgerEntry> readAtOnce(BookieFrames.Request request);
 }

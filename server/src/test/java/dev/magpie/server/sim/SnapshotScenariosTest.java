@@ -1,0 +1,104 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.FailoverScenariosTest.runUntilIntoWindow;
+import static dev.magpie.server.sim.FailoverScenariosTest.standby;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.crashPauseOrCutOff;
+import static dev.magpie.server.sim.Scenario.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.group.state.Snapshot;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A snapshot spares a standby or an heir the replay, and nothing else depends on it. */
+@Tag("slow")
+class SnapshotScenariosTest {
+  private static final long WINDOW_MS = 10_000;
+  private static final String GROUP = Context.groupLog(1);
+
+  /** From before the first snapshot is asked for until the last has been followed to the end. */
+  static IntStream millisecondsBeforeTheEnd() {
+    return IntStream.iterate(1400, ms -> ms > 0, ms -> ms - 70);
+  }
+
+  @ParameterizedTest
+  @MethodSource("millisecondsBeforeTheEnd")
+  void anOwnerMayFailAtAnyStep(int beforeMs) {
+    ClusterSettings fewGroups =
+        new ClusterSettings(new Layout(WINDOW_MS, 8, 2, 4), "auto", "auto", 500, 8000, 60_000);
+    Simulation world = cluster(beforeMs, new Plan(5, 5, fewGroups, 600_000));
+    runUntilIntoWindow(world, WINDOW_MS - beforeMs);
+    crashPauseOrCutOff(world, world.ownerOf(GROUP), beforeMs % 3);
+    assertCompleteFor(world, WINDOW_MS + 3000, 1000);
+  }
+
+  @Test
+  void aStandbyReadsNothingOfMostOfAWindow() {
+    Simulation world = cluster(1);
+    Host standby = standby(world, GROUP, 0);
+    // The last read of the window before may end in this one.
+    runUntilIntoWindow(world, 200);
+    int read = standby.entriesRead.count(GROUP);
+
+    runUntilIntoWindow(world, WINDOW_MS - 1300);
+    assertThat(standby.entriesRead.count(GROUP)).isEqualTo(read);
+    runUntilIntoWindow(world, WINDOW_MS - 10);
+    assertThat(standby.entriesRead.count(GROUP) - read).isBetween(1, entriesWithin(1300));
+  }
+
+  @Test
+  void withoutASnapshotTheHeirReplaysTheWindow() {
+    Simulation world = cluster(2);
+    Host heir = standby(world, GROUP, 0);
+    heir.dropsRequests = request -> request instanceof Snapshot.Query;
+    runUntilIntoWindow(world, 0);
+    int read = heir.entriesRead.count(GROUP);
+    runUntilIntoWindow(world, WINDOW_MS - 10);
+    assertThat(heir.entriesRead.count(GROUP)).isEqualTo(read);
+
+    world.ownerOf(GROUP).crash();
+    assertCompleteFor(world, 3000, 1000);
+    assertThat(heir.entriesRead.count(GROUP) - read).isGreaterThan(entriesWithin(1300));
+  }
+
+  @Test
+  void aPlannedMoveInMidWindowReplaysOnlyItsOwnMoments() {
+    Simulation world = cluster(3);
+    Host leaving = world.ownerOf(GROUP);
+    runUntilIntoWindow(world, 7000);
+    world.hosts.forEach(host -> host.entriesRead.clear());
+
+    world.stop(leaving, () -> {});
+    world.scheduler.runFor(1000);
+
+    assertThat(world.ownerOf(GROUP)).isNotEqualTo(leaving);
+    assertThat(world.ownerOf(GROUP).entriesRead.count(GROUP)).isLessThan(entriesWithin(500));
+    assertCompleteFor(world, 4000, 1000);
+  }
+
+  /** At most one for each flush. */
+  private static int entriesWithin(int ms) {
+    return ms / 50;
+  }
+
+  private static Simulation cluster(long seed) {
+    return cluster(seed, Plan.onOwnMachines(5, WINDOW_MS));
+  }
+
+  private static Simulation cluster(long seed, Plan plan) {
+    Simulation world = settled(seed, plan);
+    world.readers.asksForReplays = false;
+    world.hosts.forEach(host -> host.workTakes(3, 5));
+    world.sources.forEach(Source::endEachWindow);
+    world.sources.forEach(source -> source.retryWithin(50));
+    world.scheduler.runFor(2 * WINDOW_MS);
+    return world;
+  }
+}
