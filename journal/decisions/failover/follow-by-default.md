@@ -1,6 +1,6 @@
 # The first standby follows the log
 
-Status: in force. It follows its own copy all the time, and rests while a result is due.
+Status: overturned. The first standby followed its own copy all the time. It now follows only near a window's end, [from a snapshot](snapshots.md).
 
 ## The problem
 

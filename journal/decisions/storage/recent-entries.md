@@ -1,6 +1,6 @@
 # A standby reads from memory
 
-Status: in force. The local bookie keeps a followed ledger's newest entries, which with a second change saved 6% of the nodes' CPU. One pool of buffers replaced two.
+Status: partly overturned. The bookie's cache of newest entries went when standbys [ceased to follow all the time](../failover/snapshots.md). A standby still leaves a growing log's last entry, and one pool of buffers replaced two.
 
 ## The problem
 

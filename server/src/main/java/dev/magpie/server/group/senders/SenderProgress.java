@@ -411,11 +411,12 @@ final class SenderProgress {
   }
 
   void writeSinceSealTo(ByteSink out) {
-    out.unsigned(redatedEvents).unsigned(doubted ? 1 : 0);
+    out.unsigned(redatedEvents).unsigned(doubted ? 1 : 0).signed(beganWindow);
   }
 
   void readSinceSealFrom(ByteSource in) {
     redatedEvents = (int) in.unsigned();
     doubted = in.unsigned() != 0;
+    beganWindow = in.signed();
   }
 }

@@ -258,7 +258,7 @@ public final class Senders {
     }
   }
 
-  /** The counts since the last seal. A checkpoint only sums them up, since a seal clears them. */
+  /** What a checkpoint only sums up or leaves out, since it hardly matters just after a seal. */
   public byte[] sinceSeal() {
     ByteSink out = new ByteSink(1024);
     roster.writeSinceSealTo(out);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
-import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
@@ -61,10 +60,13 @@ class SnapshotTest {
   void fromAnyIndexItGivesWhatAWholeReplayGives(long seed) {
     random.setSeed(seed);
     seal(0);
+    Replayer replay = new Replayer(newState(), 0);
     Map<Integer, Snapshot> snapshots = new TreeMap<>();
     while (owner.oldestOpen() < 4) {
       step();
-      snapshots.put(log.size(), snapshot());
+      assertThat(factsOf(continued(snapshot().loadInto(newState(), -1)))).isEqualTo(factsOf(owner));
+      // Not the owner's, which counts a sender's late events where a replay estimates them.
+      snapshots.put(log.size(), snapshotOf(continued(replay)));
       if (random.nextInt(12) == 0) {
         int end = log.size();
         List<Object> expected = takenOver(continued(new Replayer(newState(), 0)));
@@ -136,8 +138,8 @@ class SnapshotTest {
     assertThat(Snapshot.write(owner, log.size(), size -> size < bytes)).isEmpty();
   }
 
-  /** What a new owner would go by, and what it would make of the windows by sealing them. */
-  private List<Object> takenOver(GroupState state) {
+  /** What a new owner would go by. */
+  private List<Object> factsOf(GroupState state) {
     List<Object> facts = new ArrayList<>();
     long oldest = state.oldestOpen();
     facts.addAll(List.of(oldest, state.reached(), state.checkpoint(), state.lostBelow()));
@@ -147,7 +149,13 @@ class SnapshotTest {
     facts.add(state.senders().awaited(oldest));
     facts.add(hex(state.senders().sinceSeal()));
     state.saved().checkpoint(format).forEach(part -> facts.add(hex(part)));
+    return facts;
+  }
 
+  /** That, and what it would make of the windows by sealing them. */
+  private List<Object> takenOver(GroupState state) {
+    List<Object> facts = factsOf(state);
+    long oldest = state.oldestOpen();
     state
         .sealBelow(oldest + 2, log.size(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
         .forEach(entry -> facts.add(hex(entry.toBytes())));
@@ -205,11 +213,7 @@ class SnapshotTest {
 
     OpenWindows open = owner.openWindows();
     owner.keepListsFor(batch, open, this::append);
-    // An owner that sees the events counts those behind a watermark, where a replay estimates them.
-    BatchHead head =
-        Reflection.newProxy(
-            BatchHead.class, (proxy, method, arguments) -> method.invoke(batch, arguments));
-    owner.saved().add(head, open, log.size());
+    owner.saved().add(batch, open, log.size());
     owner.append(List.of(batch), open, SlowLimits.NONE.orElse(region -> 90L), this::append);
   }
 
@@ -224,7 +228,11 @@ class SnapshotTest {
   }
 
   private Snapshot snapshot() {
-    byte[] bytes = Snapshot.write(owner, log.size(), size -> true).orElseThrow();
+    return snapshotOf(owner);
+  }
+
+  private Snapshot snapshotOf(GroupState state) {
+    byte[] bytes = Snapshot.write(state, log.size(), size -> true).orElseThrow();
     return new Snapshot(new DurableMark(0, log.size(), 0), bytes);
   }
 

@@ -1,0 +1,57 @@
+# A standby begins with a snapshot
+
+Status: in force. The first standby follows a log only through the last tenth of each window, from a snapshot of the owner's state. The heir of a planned move begins with one too.
+
+## The problem
+
+Five nodes took 2.9 cores at 12 M events/s, and a profile showed that every event was counted twice. [The following standby](follow-by-default.md) took 0.48 cores, and 0.14 more to read its copy from files.
+Yet only a failure near a window's end needs a standby that is caught up. Before that there is time to replay. A planned move had the same cost in another place: its heir replayed the window so far, [which was too dear on forty machines](../../measurements/where-the-time-goes.md#what-stands-in-the-way).
+
+## What a snapshot costs
+
+This is one group of 16 shards and 375 sources, nine seconds into a window, made by [SnapshotSizes.java](SnapshotSizes.java). Times are the thread's CPU time on a busy host, and the medians of 21; the replay ran once, from memory.
+The first write also counts what waited in the tables' queues, which the seal would otherwise do.
+
+| 750,000 events/s and 16 regions, unless it says otherwise | Snapshot, MB | The log, MB | First write, ms | Write | Load | Replay |
+|---|--:|--:|--:|--:|--:|--:|
+| Zipf over 1 M merchants, with a list | 4.4 | 30 | 5.7 | 2.9 | 4.1 | 253 |
+| Zipf over 10 M | 4.3 | 32 | 5.6 | 3.1 | 4.6 | 260 |
+| Flat over 1 M | 5.1 | 73 | 6.5 | 3.2 | 3.2 | 580 |
+| A flood of new merchants | 4.0 | 73 | 4.5 | 2.3 | 2.6 | 717 |
+| 1,000 regions | 31 | 64 | 19 | 19 | 15 | 1,041 |
+| 187,500 events/s | 5.0 | 8.2 | 6.3 | 3.8 | 4.4 | 89 |
+| 1,000 events/s | 0.14 | 0.7 | 1.5 | 0.6 | 0.6 | 24 |
+
+The tables are full at any high rate, so the size hardly depends on the traffic. Only regions add to it, since each has a buffer of latencies.
+
+## The choices
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Who begins | The standby asks. It alone knows that it is first in line and has no state, and an heir asks in the same way. | The owner sends. It would have to know the line, and a move would need a second path. |
+| The form | Arrays as they lie in memory, under one checksum. A key's index is made again, since its hash is secret to each process. | Varints, which by arithmetic save a quarter of the bytes, but visit every value on the group's thread. Not built. |
+| When it is valid | The owner answers once the index is durable, with its writer's mark. The rule for a follower's state then covers it: it is dropped unless the next writer took over from that one. | A proof of its own. |
+| When to ask | At 88 to 93% of the window, by the log's name. A replay takes a fixed share of a window, so the lead is a share too. | A fixed second. |
+| Without one | The standby does nothing until the owner is suspected. | A replay of the window just before its close, which is when a node has least room. |
+| An urgent offer | Its heir waits 200 ms for the snapshot, and then replays. | Waiting for an owner that is late by its own account. |
+
+There is no snapshot above 30 MB, or if the sessions' checkpoint outweighs what has been logged since the last one, because senders decide how large that is.
+Views are not in it. A new owner makes them from the log after the result.
+
+The rules about when following may begin are gone, and so is the bookie's [cache of recent entries](../storage/recent-entries.md), which the profile showed the standbys to miss.
+
+## Results
+
+On four nodes of one core at 3 M events/s, the nodes took 1.39 cores before and 1.13 after, in one run of each.
+
+## What went wrong
+
+- **A checkpoint is not the whole state in mid-window.** It is made for the moment after a seal, and only sums up a sender's events and lateness since then. The snapshot adds those (`Senders.sinceSeal`).
+- **The first property was false.** It said that an owner's snapshot and the rest of the log give the state of a whole replay. The parts are the same, but an owner counts a sender's late events where a replay estimates them from a batch's head, so a snapshot knows more.
+  `SnapshotTest` now holds three things: a loaded snapshot equals its owner, a replay's snapshot and the rest equal the whole replay, and owners that each begin with a snapshot make the log's parts.
+
+## What is left
+
+- With 1,000 regions, a group above about 750,000 events/s has no snapshot, and its standby replays once the owner is suspected.
+- At 3 M events/s a snapshot adds a fifth to the bytes that a group's owner sends to its three other copies. At 12 M/s it adds 5%.
+- It was not measured on many machines.
