@@ -1,5 +1,7 @@
 package dev.magpie.server.api.routes;
 
+import dev.magpie.server.history.views.ViewCatalog.Defined;
+import dev.magpie.summary.view.ViewSummaries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
@@ -151,47 +153,39 @@ final class BreakdownReads {
     }
 
     private CompletableFuture<Optional<Viewed>> view() {
-      if (!question.mayUseView()) {
+      return question.mayUseView()
+          ? backend.views().catalog().list().thenCompose(this::viewAmong)
+          : completedFuture(Optional.empty());
+    }
+
+    private CompletableFuture<Optional<Viewed>> viewAmong(List<Defined> all) {
+      Selection asked = ViewAnswers.selectionOf(question);
+      Map<View, String> names = new LinkedHashMap<>(Map.of(View.LABELS, BUILT_IN));
+      all.forEach(one -> names.putIfAbsent(one.views().get(0), one.definition().name()));
+      names.keySet().removeIf(view -> view.isObjective() || !view.fits(asked));
+      List<View> fitting = List.copyOf(names.keySet());
+      if (fitting.isEmpty()) {
         return completedFuture(Optional.empty());
       }
-      Selection asked = ViewAnswers.selectionOf(question);
-      return backend
-          .views()
-          .catalog()
-          .list()
-          .thenCompose(
-              all -> {
-                Map<View, String> names = new LinkedHashMap<>(Map.of(View.LABELS, BUILT_IN));
-                all.forEach(one -> names.putIfAbsent(one.views().get(0), one.definition().name()));
-                List<View> fitting =
-                    names.keySet().stream()
-                        .filter(view -> !view.isObjective() && view.fits(asked))
-                        .toList();
-                if (fitting.isEmpty()) {
-                  return completedFuture(Optional.empty());
-                }
-                return facts(Step.WHOLE)
-                    .thenCompose(
-                        facts ->
-                            backend
-                                .views()
-                                .summaryOf(range.from(), range.to(), fitting)
-                                .thenApplyAsync(
-                                    kept ->
-                                        kept.bestFor(asked, fitting)
-                                            .map(
-                                                view ->
-                                                    new Viewed(
-                                                        view,
-                                                        ViewAnswers.ofView(
-                                                            facts.whole(),
-                                                            question,
-                                                            Objects.requireNonNull(names.get(view)),
-                                                            view,
-                                                            kept,
-                                                            latencies))),
-                                    workers));
-              });
+      CompletableFuture<RangeFacts.Stepped> facts = facts(Step.WHOLE);
+      return facts
+          .thenCompose(found -> summaryOf(found.points(), fitting))
+          .thenCombineAsync(
+              facts,
+              (kept, found) -> {
+                View view = kept.bestFor(asked, fitting).orElseThrow();
+                String name = Objects.requireNonNull(names.get(view));
+                return Optional.of(
+                    new Viewed(view, ViewAnswers.ofView(found.whole(), question, name, view, kept, latencies)));
+              },
+              workers);
+    }
+
+    /** Only of these windows. One that is published meanwhile is already listed as missing. */
+    private CompletableFuture<ViewSummaries> summaryOf(List<RangeFacts> points, List<View> views) {
+      return points.isEmpty()
+          ? completedFuture(ViewSummaries.NONE)
+          : backend.views().summaryOf(points.get(0).from(), points.get(points.size() - 1).to(), views);
     }
 
     /** It has regions only if the view keeps them apart. */
@@ -206,9 +200,7 @@ final class BreakdownReads {
               seriesOf(
                   name,
                   point ->
-                      backend
-                          .views()
-                          .summaryOf(point.from(), point.to(), List.of(viewed.view))
+                      summaryOf(List.of(point), List.of(viewed.view))
                           .thenApplyAsync(
                               kept -> {
                                 Function<BreakdownQuestion, BreakdownAnswer> answer =
