@@ -70,6 +70,11 @@ public record BreakdownAnswer(
 
   /** What a view or a scan has found, apart from its range. */
   public record Table(List<String> by, Bounds events, List<Row> rows, long unlistedUpper) {
+    /** For the rows of some of so many events, where no other row has more than this. */
+    public Table among(long all, long othersUpper) {
+      return new Table(by, new Bounds(all, all), rows, Math.max(unlistedUpper, othersUpper));
+    }
+
     /** With only the first rows. */
     public Table top(int count) {
       long unlisted =

@@ -43,6 +43,19 @@ public record BreakdownQuestion(List<String> by, EventFilter filter, int top, bo
         && !filter.datedByEvent();
   }
 
+  /** Whether its rows may be as many as all the merchants. */
+  public boolean splitsAllMerchants() {
+    return by.contains(Conditions.MERCHANT)
+        && !filter.conditions().containsKey(Conditions.MERCHANT);
+  }
+
+  /** The answer of a scan. Refuses a range of which no event is left. */
+  public BreakdownAnswer answerOf(RangeFacts range, BreakdownAnswer.Table table) {
+    refuseIfExpired(range.windows(), range.missing());
+    return BreakdownAnswer.of(
+        range, null, range.lacks(Rollup.Missing.EXPIRED) ? advice() : null, table);
+  }
+
   /** Throws if a scan has found no window, and some have expired. */
   public void refuseIfExpired(long windows, List<Rollup.Missing> missing) {
     if (windows == 0

@@ -21,7 +21,7 @@ public final class Conditions {
   public static final String SOURCE = "source";
   public static final List<String> FIELDS = List.of(REGION, MERCHANT, SOURCE);
 
-  /** Of all keys together. A scan compares each merchant's name with each of its values. */
+  /** Of all keys together, in what a user gives. */
   public static final int MAX_VALUES = 100;
 
   private static final int MAX_KEYS = Labels.MAX_COUNT + 3;
@@ -39,11 +39,11 @@ public final class Conditions {
       }
       where.computeIfAbsent(parts[0], key -> new TreeSet<>()).add(parts[1]);
     }
-    return checked(where);
+    return limited(where);
   }
 
   /** An immutable copy in order. Throws a {@link Refusal} if a key or a value is bad. */
-  public static Map<String, Set<String>> checked(Map<String, Set<String>> where) {
+  static Map<String, Set<String>> checked(Map<String, Set<String>> where) {
     SortedMap<String, Set<String>> sorted = new TreeMap<>();
     where.forEach(
         (key, values) -> {
@@ -54,12 +54,18 @@ public final class Conditions {
           values.forEach(value -> Names.check(WHERE, value));
           sorted.put(key, Collections.unmodifiableSet(new TreeSet<>(values)));
         });
+    return Collections.unmodifiableSortedMap(sorted);
+  }
+
+  /** The same for a user's, whose number is limited. */
+  static Map<String, Set<String>> limited(Map<String, Set<String>> where) {
+    Map<String, Set<String>> sorted = checked(where);
     if (sorted.size() > MAX_KEYS
         || sorted.values().stream().mapToInt(Set::size).sum() > MAX_VALUES) {
       throw Refusal.invalid(
           WHERE, "takes at most %d keys and %d values".formatted(MAX_KEYS, MAX_VALUES));
     }
-    return Collections.unmodifiableSortedMap(sorted);
+    return sorted;
   }
 
   static void checkKey(String field, String key) {

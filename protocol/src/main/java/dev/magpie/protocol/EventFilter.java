@@ -54,6 +54,13 @@ public record EventFilter(
     return new EventFilter(null, null, null, null, null, false, where);
   }
 
+  /** The same for only these merchants. It must name none yet. */
+  public EventFilter ofMerchants(Set<String> names) {
+    Map<String, Set<String>> more = new TreeMap<>(where);
+    more.put(Conditions.MERCHANT, names);
+    return new EventFilter(region, merchant, source, failed, minLatencyUs, datedByEvent, more);
+  }
+
   /** Those of {@code where}, and the region, the merchant and the source as further ones. */
   public Map<String, Set<String>> conditions() {
     return conditionsOf(where, region, merchant, source);

@@ -34,7 +34,7 @@ public record Slo(
   private static final int MAX_DECIMALS = 9;
 
   public Slo {
-    where = Conditions.checked(Objects.requireNonNullElse(where, Map.of()));
+    where = Conditions.limited(Objects.requireNonNullElse(where, Map.of()));
     merchants = Objects.requireNonNullElse(merchants, Set.of());
     merchants.forEach(name -> Names.check("merchants", Objects.requireNonNullElse(name, "")));
     merchants = Collections.unmodifiableSet(new TreeSet<>(merchants));

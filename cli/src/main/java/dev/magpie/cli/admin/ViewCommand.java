@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.options.MerchantsFile;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.ViewDefinition;
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -111,17 +111,8 @@ public final class ViewCommand implements Callable<Integer> {
 
   private ViewDefinition definition() throws IOException {
     Map<String, List<String>> conditions = new TreeMap<>();
-    for (String condition : where) {
-      String[] halves = condition.split("=", 2);
-      require(halves.length == 2, "--where must read KEY=VALUE");
-      conditions.computeIfAbsent(halves[0], key -> new ArrayList<>()).add(halves[1]);
-    }
-    List<String> listed = List.of();
-    if (merchants != null) {
-      require(Files.isReadable(merchants), merchants + " cannot be read");
-      listed = Files.readAllLines(merchants).stream().filter(line -> !line.isBlank()).toList();
-      require(!listed.isEmpty(), merchants + " names no merchant");
-    }
+    Conditions.parse(where).forEach((key, values) -> conditions.put(key, List.copyOf(values)));
+    List<String> listed = merchants == null ? List.of() : MerchantsFile.read(merchants);
     return new ViewDefinition(name, by, conditions, listed, null, 0);
   }
 

@@ -100,14 +100,14 @@ final class Combinations {
 
   /** Counts so many of the batch's events, from {@code first} on. */
   void add(EventColumns batch, BitSet failed, BitSet leftOut, int first, int length) {
-    int[] slotOf = slotsOf(batch, first, length);
+    int[] slotOf = slotsOf(batch, leftOut, first, length);
     forEachIn(leftOut, first, length, i -> slotOf[i] = Numbering.NONE);
     counts.growTo(usesFields ? slots.size() : labels.size());
     if (view.isObjective()) {
       counts.count(slotOf, outcomesOf(batch, failed, first, length));
     } else {
       counts.count(slotOf, cellsOf(batch, first, length));
-      addAmounts(batch, failed, first, slotOf);
+      addAmounts(batch, failed, leftOut, first, slotOf);
     }
     forEachIn(
         failed,
@@ -128,13 +128,13 @@ final class Combinations {
     }
   }
 
-  private int[] slotsOf(EventColumns batch, int first, int length) {
+  private int[] slotsOf(EventColumns batch, BitSet leftOut, int first, int length) {
     int[] numbers = new int[length];
     Column<Map<String, String>> tuples = usesLabels ? batch.labels() : null;
     if (tuples == null) {
       Arrays.fill(numbers, labels.numberOf(Map.of()));
     } else {
-      labels.number(tuples, first, numbers);
+      labels.number(tuples, first, leftOut, numbers);
       listedTuples = Math.max(listedTuples, Math.min(tuples.listed(), MAX_LISTED_TUPLES));
     }
     if (!usesFields) {
@@ -145,11 +145,11 @@ final class Combinations {
     Arrays.fill(combinations, (long) sources.numberOf(batch.source()) << (SOURCE * NUMBER_BITS));
     combine(numbers, LABELS, combinations);
     if (uses(Selection.REGION)) {
-      regions.number(batch.regions(), first, numbers);
+      regions.number(batch.regions(), first, leftOut, numbers);
       combine(numbers, REGION, combinations);
     }
     if (uses(Selection.MERCHANT)) {
-      merchants.number(batch.merchants(), first, numbers);
+      merchants.number(batch.merchants(), first, leftOut, numbers);
       combine(numbers, MERCHANT, combinations);
     }
     for (int i = 0; i < length; i++) {
@@ -186,13 +186,14 @@ final class Combinations {
     return cells;
   }
 
-  private void addAmounts(EventColumns batch, BitSet failed, int first, int[] slotOf) {
+  private void addAmounts(
+      EventColumns batch, BitSet failed, BitSet leftOut, int first, int[] slotOf) {
     Column<String> column = batch.units();
     if (column == null) {
       return;
     }
     int[] unitOf = new int[slotOf.length];
-    units.number(column, first, unitOf);
+    units.number(column, first, leftOut, unitOf);
     for (int i = 0; i < slotOf.length; i++) {
       if (slotOf[i] != Numbering.NONE && unitOf[i] != Numbering.NONE) {
         counts.addAmount(slotOf[i], unitOf[i], failed.get(first + i), batch.amount(first + i));

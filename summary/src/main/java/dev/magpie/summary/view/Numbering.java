@@ -3,6 +3,7 @@ package dev.magpie.summary.view;
 import dev.magpie.summary.view.EventColumns.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +49,11 @@ final class Numbering<T> {
     return keys.size() - 1;
   }
 
-  /** Fills {@code out} with the numbers of the events from {@code first} on. */
-  void number(Column<T> column, int first, int[] out) {
+  /**
+   * Fills {@code out} with the numbers of the events from {@code first} on. It looks up nothing for
+   * those that are left out, so their numbers may be {@link #NONE}.
+   */
+  void number(Column<T> column, int first, BitSet leftOut, int[] out) {
     int[] given = column.numbers();
     int[] listed = knownOf(column);
     int[] own = new int[column.own()];
@@ -59,7 +63,10 @@ final class Numbering<T> {
         int value = given[first + i];
         boolean isListed = value < column.listed();
         int place = isListed ? value : value - column.firstOwn();
-        out[i] = value < 0 ? NONE : lookUp(column, value, isListed ? listed : own, place);
+        out[i] =
+            value < 0 || leftOut.get(first + i)
+                ? NONE
+                : lookUp(column, value, isListed ? listed : own, place);
       }
     }
   }

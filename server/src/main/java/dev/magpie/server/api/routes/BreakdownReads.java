@@ -1,7 +1,5 @@
 package dev.magpie.server.api.routes;
 
-import dev.magpie.server.history.views.ViewCatalog.Defined;
-import dev.magpie.summary.view.ViewSummaries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
@@ -22,8 +20,10 @@ import dev.magpie.server.history.query.ViewAnswers;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.SeriesQuestion;
 import dev.magpie.server.history.rollup.Step;
+import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,7 +176,9 @@ final class BreakdownReads {
                 View view = kept.bestFor(asked, fitting).orElseThrow();
                 String name = Objects.requireNonNull(names.get(view));
                 return Optional.of(
-                    new Viewed(view, ViewAnswers.ofView(found.whole(), question, name, view, kept, latencies)));
+                    new Viewed(
+                        view,
+                        ViewAnswers.ofView(found.whole(), question, name, view, kept, latencies)));
               },
               workers);
     }
@@ -185,7 +187,9 @@ final class BreakdownReads {
     private CompletableFuture<ViewSummaries> summaryOf(List<RangeFacts> points, List<View> views) {
       return points.isEmpty()
           ? completedFuture(ViewSummaries.NONE)
-          : backend.views().summaryOf(points.get(0).from(), points.get(points.size() - 1).to(), views);
+          : backend
+              .views()
+              .summaryOf(points.get(0).from(), points.get(points.size() - 1).to(), views);
     }
 
     /** It has regions only if the view keeps them apart. */

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Summarises the events of a log's entries that pass a filter. Not thread-safe. */
@@ -57,6 +58,7 @@ final class EntryTally {
   /** Makes it a breakdown of this group's events, unless there is no list of keys. */
   EntryTally splitBy(@Nullable List<String> by, int group) {
     view = by == null ? null : new ViewRecorder(List.of(ViewAnswers.scanned(by)));
+    selection.requireAnyOf(Objects.requireNonNullElse(by, List.of()));
     shards = ShardSet.range(layout.firstShardOf(group), layout.firstShardOf(group + 1));
     return this;
   }

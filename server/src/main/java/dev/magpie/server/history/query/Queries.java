@@ -102,13 +102,15 @@ public final class Queries {
   /** The same for a breakdown. */
   public CompletableFuture<BreakdownAnswer> split(
       long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
-    return ask(
-        from,
-        to,
-        question.filter(),
-        question.by(),
-        (covered, root) ->
-            ViewAnswers.ofScan(factsOf(covered, root.summary()), question, root.view(), latencies));
+    SplitRun.Scanner scanner =
+        (filter, by) ->
+            ask(
+                from,
+                to,
+                filter,
+                by,
+                (covered, root) -> new SplitRun.Found(factsOf(covered, root.summary()), root));
+    return new SplitRun(question, latencies, scanner, threads, new CompletableFuture<>()).start();
   }
 
   private <T> CompletableFuture<T> ask(

@@ -29,19 +29,16 @@ public final class ViewAnswers {
     return View.of(new Selection(by, Map.of())).withRows(BreakdownQuestion.MAX_ROWS);
   }
 
-  /** Refuses a range of which no event is left. */
-  static BreakdownAnswer ofScan(
-      RangeFacts range,
-      BreakdownQuestion question,
-      ViewSummaries found,
-      LatencyQuestion latencies) {
-    String advice = range.lacks(Missing.EXPIRED) ? question.advice() : null;
-    question.refuseIfExpired(range.windows(), range.missing());
+  static BreakdownAnswer.Table ofScan(
+      BreakdownQuestion question, ViewSummaries found, LatencyQuestion latencies) {
     // The scan knows its gaps. Its parts are filed under any windows, also outside the range.
     View view = scanned(question.by());
     Breakdown rows =
         found.breakdown(view, view.selection(), Long.MIN_VALUE, Long.MAX_VALUE, qsOf(latencies));
-    return BreakdownAnswer.of(range, null, advice, tableOf(question, rows, latencies));
+    // It has recorded only events that belong in a row, so their number is exact.
+    long events =
+        found.breakdown(view, Selection.of(), Long.MIN_VALUE, Long.MAX_VALUE).events().lower();
+    return tableOf(question, rows, latencies).among(events, 0);
   }
 
   /** The summaries must be those of the range, and the view must fit. */

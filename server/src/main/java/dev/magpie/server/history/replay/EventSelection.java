@@ -1,7 +1,5 @@
 package dev.magpie.server.history.replay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.DecodedEvents;
@@ -20,9 +18,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,20 +36,19 @@ public final class EventSelection {
   private final EventFilter filter;
   private final @Nullable Set<String> regions;
   private final @Nullable Set<String> sources;
-  private final List<byte[]> merchants;
+  private final @Nullable NameList merchants;
   private final Map<String, Set<String>> labels;
-  // By rank: 1 for each of a list's tuples that meets the conditions.
-  private final Map<NameList, byte[]> listedTuples = new WeakHashMap<>();
+  // For each list, a mark for each of its merchants or tuples, and then for the batch's own.
+  private final Map<NameList, byte[]> merchantMarks = new WeakHashMap<>();
+  private final Map<NameList, byte[]> tupleMarks = new WeakHashMap<>();
   private final Layout layout;
   private final Windows range;
   private final Dates dates;
   private final long from;
   private long to;
+  private List<String> anyKey = List.of();
 
   private final DecodedEvents decoded = new DecodedEvents();
-  // By the batch's numbers for merchants, regions or tuples: 1 for the filter's, which may have
-  // several.
-  private byte[] isWanted = {};
   private OpenWindows open = OpenWindows.ALL;
 
   // Of the last batch: the first `size` are the events that pass, in order.
@@ -72,15 +69,21 @@ public final class EventSelection {
     this.labels = new HashMap<>(filter.conditions());
     this.regions = labels.remove(Conditions.REGION);
     this.sources = labels.remove(Conditions.SOURCE);
+    Set<String> names = labels.remove(Conditions.MERCHANT);
     this.merchants =
-        Objects.requireNonNullElse(labels.remove(Conditions.MERCHANT), Set.<String>of()).stream()
-            .map(name -> name.getBytes(UTF_8))
-            .toList();
+        names == null ? null : NameList.of(1, List.of(), List.copyOf(names), List.of());
     this.layout = layout;
     this.range = range;
     this.dates = dates;
     this.from = read.from();
     this.to = read.to();
+  }
+
+  /**
+   * An event must then have one of these keys, if there are any. Call it before the first batch.
+   */
+  public void requireAnyOf(List<String> keys) {
+    anyKey = Collections.disjoint(keys, Conditions.FIELDS) ? keys : List.of();
   }
 
   /** The last window whose events pass. */
@@ -185,10 +188,10 @@ public final class EventSelection {
     if (size > 0 && filter.minLatencyUs() != null) {
       keepSlow(filter.minLatencyUs());
     }
-    if (size > 0 && !merchants.isEmpty()) {
-      keepMerchants(batch.list());
+    if (size > 0 && merchants != null) {
+      keepMerchants(batch.list(), merchants);
     }
-    if (size > 0 && !labels.isEmpty()) {
+    if (size > 0 && !(labels.isEmpty() && anyKey.isEmpty())) {
       keepLabels(batch.list());
     }
     if (Boolean.FALSE.equals(filter.failed())) {
@@ -196,49 +199,44 @@ public final class EventSelection {
     }
   }
 
-  private void keepMerchants(NameList list) {
-    byte[] wanted = roomForWanted(DecodedEvents.OWN + decoded.ownCount());
+  private void keepMerchants(NameList list, NameList asked) {
+    byte[] wanted =
+        marksOf(
+            merchantMarks,
+            list,
+            decoded.ownCount(),
+            list.merchantCount(),
+            rank -> has(asked, list.merchantBytes(), list.merchantSlice(rank)));
     byte[] bytes = decoded.ownBytes();
     int[] own = decoded.ownNames();
-    Arrays.fill(wanted, DecodedEvents.OWN, DecodedEvents.OWN + decoded.ownCount(), (byte) 0);
-    int found = 0;
-    for (byte[] name : merchants) {
-      for (int i = 0; i < decoded.ownCount(); i++) {
-        int at = Slice.offset(own[i]);
-        if (Arrays.equals(bytes, at, at + Slice.length(own[i]), name, 0, name.length)) {
-          wanted[DecodedEvents.OWN + i] = 1;
-          found++;
-        }
-      }
+    for (int i = 0; i < decoded.ownCount(); i++) {
+      wanted[DecodedEvents.OWN + i] = markOf(has(asked, bytes, own[i]));
     }
-    if (markListed(list, 1) + found > 0) {
-      keepWanted(decoded.merchants());
-      markListed(list, 0);
-    } else {
-      size = 0;
-    }
+    keepWanted(decoded.merchants(), wanted);
   }
 
-  /** Returns how many of the filter's merchants the list has. */
-  private int markListed(NameList list, int mark) {
-    int found = 0;
-    for (byte[] name : merchants) {
-      int rank = list.find(name, 0, name.length);
-      if (rank >= 0) {
-        isWanted[rank] = (byte) mark;
-        found++;
-      }
+  /** One name is quicker to compare than to hash. */
+  private static boolean has(NameList names, byte[] bytes, int slice) {
+    int at = Slice.offset(slice);
+    if (names.merchantCount() > 1) {
+      return names.find(bytes, at, Slice.length(slice)) >= 0;
     }
-    return found;
+    int only = Slice.offset(names.merchantSlice(0));
+    return Arrays.equals(
+        bytes,
+        at,
+        at + Slice.length(slice),
+        names.merchantBytes(),
+        only,
+        only + Slice.length(names.merchantSlice(0)));
   }
 
   private void keepRegions(List<String> names, Set<String> asked) {
-    byte[] wanted = roomForWanted(names.size());
-    for (int i = 0; i < names.size(); i++) {
-      wanted[i] = (byte) (asked.contains(names.get(i)) ? 1 : 0);
+    byte[] wanted = new byte[names.size()];
+    for (int i = 0; i < wanted.length; i++) {
+      wanted[i] = markOf(asked.contains(names.get(i)));
     }
-    keepWanted(decoded.regions());
-    Arrays.fill(wanted, 0, names.size(), (byte) 0);
+    keepWanted(decoded.regions(), wanted);
   }
 
   private void keepLabels(NameList list) {
@@ -246,32 +244,46 @@ public final class EventSelection {
       size = 0;
       return;
     }
-    byte[] listed = listedTuples.computeIfAbsent(list, first -> marksOf(list.tuples()));
-    byte[] own = marksOf(decoded.ownTuples());
-    byte[] wanted = roomForWanted(DecodedEvents.OWN + own.length);
-    System.arraycopy(listed, 0, wanted, 0, listed.length);
-    System.arraycopy(own, 0, wanted, DecodedEvents.OWN, own.length);
-    keepWanted(decoded.tuples());
-    Arrays.fill(wanted, 0, listed.length, (byte) 0);
+    List<Labels> own = decoded.ownTuples();
+    byte[] wanted =
+        marksOf(
+            tupleMarks,
+            list,
+            own.size(),
+            list.tuples().size(),
+            rank -> admits(list.tuples().get(rank)));
+    for (int i = 0; i < own.size(); i++) {
+      wanted[DecodedEvents.OWN + i] = markOf(admits(own.get(i)));
+    }
+    keepWanted(decoded.tuples(), wanted);
   }
 
-  private byte[] marksOf(List<Labels> tuples) {
-    byte[] marks = new byte[tuples.size()];
-    for (int i = 0; i < marks.length; i++) {
-      marks[i] = (byte) (Conditions.admit(labels, tuples.get(i)) ? 1 : 0);
+  private boolean admits(Labels tuple) {
+    return Conditions.admit(labels, tuple)
+        && (anyKey.isEmpty() || anyKey.stream().anyMatch(key -> tuple.get(key) != null));
+  }
+
+  /** The marks of a list's ranks, with room for so many of a batch's own. */
+  private static byte[] marksOf(
+      Map<NameList, byte[]> known, NameList list, int own, int ranks, IntPredicate isWanted) {
+    byte[] marks = known.get(list);
+    if (marks == null || marks.length < DecodedEvents.OWN + own) {
+      marks = new byte[DecodedEvents.OWN + 2 * own + Byte.MAX_VALUE];
+      for (int rank = 0; rank < ranks; rank++) {
+        marks[rank] = markOf(isWanted.test(rank));
+      }
+      known.put(list, marks);
     }
     return marks;
   }
 
-  /** The array is all zeros below the numbers of a batch's own names. */
-  private byte[] roomForWanted(int numbers) {
-    isWanted = isWanted.length < numbers ? new byte[2 * numbers] : isWanted;
-    return isWanted;
+  private static byte markOf(boolean isWanted) {
+    return (byte) (isWanted ? 1 : 0);
   }
 
   // In these loops, an event that fails is overwritten by the next. A branch would be mispredicted.
 
-  private void keepWanted(int[] numbers) {
+  private void keepWanted(int[] numbers, byte[] isWanted) {
     int kept = 0;
     for (int i = 0; i < size; i++) {
       int event = events[i];

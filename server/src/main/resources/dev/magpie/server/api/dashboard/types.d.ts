@@ -40,6 +40,7 @@ interface Change {
   since: number;
   usual: number;
   now: number;
+  q?: number;
 }
 
 /** A merchant, a source or a region, or the sources as a whole. */
