@@ -43,6 +43,33 @@ class BeatScenariosTest {
     assertThat(entries).isEqualTo(BEATS);
   }
 
+  @Test
+  void theEntriesOfACloseAreDueTogether() {
+    List<Source> crowd = senders("closing", CROWD);
+    crowd.forEach(one -> one.sendWatermarks(0));
+    Context owner = requireNonNull(world.ownerOf(Context.groupLog(0)).core()).context();
+    long windowMs = world.plan.layout().windowMs();
+    world.scheduler.runFor(windowMs - owner.timeMs() % windowMs);
+    for (long ms = 0; ms < 2 * windowMs - 1000; ms += 1000) {
+      world.scheduler.runFor(100);
+      send(crowd);
+      world.scheduler.runFor(900);
+    }
+    world.scheduler.runFor(1000);
+    List<Long> entriesMs = new ArrayList<>();
+    world.model.onWaitingEntry = waitMs -> entriesMs.add(owner.timeMs() % windowMs + waitMs);
+
+    // The window waits for the last ten.
+    for (int i = 0; i < CROWD - 10; i += 2) {
+      send(crowd.subList(i, i + 2));
+      world.scheduler.runFor(4);
+    }
+    world.scheduler.runFor(50);
+
+    assertThat(entriesMs).hasSizeGreaterThanOrEqualTo(10);
+    assertThat(entriesMs.stream().distinct().count()).as("%s", entriesMs).isLessThanOrEqualTo(6);
+  }
+
   private void run(int missing, long answeredWithinMs) {
     List<Source> aimed = senders("aimed", CROWD);
     List<Source> late = senders("late", missing);

@@ -112,6 +112,9 @@ final class Model {
   /** Hears of the log of each entry that becomes durable. */
   Consumer<String> onEntry = log -> {};
 
+  // Hears for how long an entry of events may wait for others.
+  Consumer<Long> onWaitingEntry = mayWaitMs -> {};
+
   /** If so, the windows just before the first count as lost. */
   boolean restoresAnOldBackup;
 

@@ -253,6 +253,13 @@ final class WatchedLogStore implements LogStore {
       return append.durable();
     }
 
+    /** The entry leaves at once all the same. */
+    @Override
+    public CompletableFuture<Void> append(byte[] entry, long mayWaitMs) {
+      model.onWaitingEntry.accept(mayWaitMs);
+      return append(entry);
+    }
+
     private void sendNext() {
       Append append = held.remove();
       if (tornAfter != null) {

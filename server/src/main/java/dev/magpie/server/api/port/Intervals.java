@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The time between batches that a node asks of its senders. A batch's packets and system calls cost
  * the same at any size, so a node that is short of room asks for half as many, before it falls
- * behind. See journal/decisions/ingest/longer-intervals.md.
+ * behind. See journal/decisions/ingest/asking-in-time.md.
  */
 public final class Intervals {
   /**

@@ -1,6 +1,6 @@
 # A port that falls behind asks for fewer batches
 
-Status: in force. Each thread of the port doubles the interval up to 4 s while it is behind and has over 2,000 connections. One core then carries 16,000 sources. Four nodes on two cores with 20,000 still collapse.
+Status: superseded. [A signal that comes in time](../decisions/ingest/asking-in-time.md) replaced it. Each thread of the port doubled the interval while it was behind. One core then carried 16,000 sources.
 
 ## The problem
 
