@@ -42,7 +42,7 @@ public record Change(
   /** Its figures are the sources that report. */
   public static final String SOURCES_SILENT = "sources_silent";
 
-  /** Its figures are the median or the p99, in microseconds. */
+  /** Its figures are the median, the p90 or the p99, in microseconds. */
   public static final String LABEL_SLOW = "label_slow";
 
   /** Its figures are the share of requests that failed, from 0 to 1. */

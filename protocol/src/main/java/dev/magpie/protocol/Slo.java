@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A service level objective, as the API has it: of the events that meet its conditions, a share
@@ -30,7 +29,6 @@ public record Slo(
     BigDecimal target,
     long periodMs) {
   public static final int MAX_MERCHANTS = 10_000;
-  private static final int MAX_DAYS = 400;
   private static final int MAX_DECIMALS = 9;
 
   public Slo {
@@ -44,20 +42,11 @@ public record Slo(
     if (!merchants.isEmpty() && where.containsKey(Conditions.MERCHANT)) {
       throw Refusal.invalid("where", "must not name merchants if there is a list of them");
     }
-    if (underUs < 1 || underUs >= Event.LATENCY_LIMIT_US) {
-      throw Refusal.invalid("under_us", "must lie in [1, 2^40)");
+    target = Objects.requireNonNullElse(target, BigDecimal.ZERO).stripTrailingZeros();
+    if (target.scale() > MAX_DECIMALS) {
+      throw Refusal.invalid("target", "may have at most " + MAX_DECIMALS + " decimals");
     }
-    if (target == null
-        || target.signum() <= 0
-        || target.compareTo(BigDecimal.ONE) >= 0
-        || target.stripTrailingZeros().scale() > MAX_DECIMALS) {
-      throw Refusal.invalid(
-          "target", "must lie between 0 and 1, with up to 9 decimals: 99.9% is 0.999");
-    }
-    target = target.stripTrailingZeros();
-    if (periodMs < 1 || periodMs > TimeUnit.DAYS.toMillis(MAX_DAYS)) {
-      throw Refusal.invalid("period_ms", "must be above 0, and at most " + MAX_DAYS + " days");
-    }
+    ViewDefinition.Objective.check(underUs, target.doubleValue(), periodMs);
   }
 
   /** Reads the body of a request. */

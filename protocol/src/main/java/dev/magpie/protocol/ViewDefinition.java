@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,25 @@ public record ViewDefinition(
    *
    * @param target the share of good events that a period must have
    */
-  public record Objective(long underUs, double target, long periodMs) {}
+  public record Objective(long underUs, double target, long periodMs) {
+    private static final int MAX_DAYS = 400;
+
+    public Objective {
+      check(underUs, target, periodMs);
+    }
+
+    static void check(long underUs, double target, long periodMs) {
+      if (underUs < 1 || underUs >= Event.LATENCY_LIMIT_US) {
+        throw Refusal.invalid("under_us", "must lie in [1, 2^40)");
+      }
+      if (!(target > 0 && target < 1)) {
+        throw Refusal.invalid("target", "must lie between 0 and 1: 99.9% is 0.999");
+      }
+      if (periodMs < 1 || periodMs > TimeUnit.DAYS.toMillis(MAX_DAYS)) {
+        throw Refusal.invalid("period_ms", "must be above 0, and at most " + MAX_DAYS + " days");
+      }
+    }
+  }
 
   /** The body of {@code GET /v1/views}. */
   public record All(List<ViewDefinition> views) {}

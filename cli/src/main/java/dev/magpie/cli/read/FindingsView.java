@@ -108,7 +108,7 @@ final class FindingsView {
     return switch (change.kind()) {
       case Change.REGION_SLOW -> "p99 " + usual + " -> " + now;
       case Change.LABEL_SLOW ->
-          (Objects.equals(change.q(), 0.5) ? "median " : "p99 ") + usual + " -> " + now;
+          "p" + Math.round(100 * Objects.requireNonNull(change.q())) + " " + usual + " -> " + now;
       case Change.MERCHANT_SURGED -> "<=" + usual + " -> " + now;
       case Change.MERCHANT_VANISHED -> usual + " -> <=" + now;
       default -> usual + " -> " + now;

@@ -1,16 +1,20 @@
 package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.verify.BreakdownChecker;
 import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Bounds;
 import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.BreakdownQuestion;
+import dev.magpie.protocol.Change;
+import dev.magpie.protocol.Changes;
 import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFilter;
@@ -43,6 +47,7 @@ class BreakdownIT {
 
   private final SplittableRandom dice = new SplittableRandom(1);
   private final List<Saved> saved = new ArrayList<>();
+  private long batches;
   private long from;
   private long to;
 
@@ -120,6 +125,56 @@ class BreakdownIT {
       assertThat(Json.read(rig.node(1).api().get(path), BreakdownAnswer.class).events())
           .isEqualTo(count(any -> true));
     }
+  }
+
+  @Test
+  void aFindingOutlivesItsPublisherAndLeavesEarlierResultsAlone() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      LocalNode publisher = rig.cluster.node(requireNonNull(rig.status().publisher()));
+      LocalNode other = rig.node(publisher.id().equals("n1") ? 2 : 1);
+      for (long end = rig.now() + 8; rig.now() < end; ) {
+        assertThat(findingsAfterABatch(rig, other, 60_000)).isEmpty();
+      }
+      long deployed = rig.now();
+      eventually(() -> assertThat(findingsAfterABatch(rig, other, 360_000)).isNotEmpty());
+      Change first = findingsAfterABatch(rig, other, 360_000).get(0);
+      assertThat(List.of(first.kind(), first.name()))
+          .containsExactly("label_slow", "endpoint=/refunds");
+      assertThat(first.since()).isGreaterThanOrEqualTo(deployed);
+      byte[] before = other.api().get("/v1/windows/" + first.since());
+
+      publisher.kill();
+
+      long killed = rig.now();
+      eventually(
+          () ->
+              assertThat(findingsAfterABatch(rig, other, 360_000))
+                  .anyMatch(
+                      one ->
+                          one.since() == first.since() && requireNonNull(one.window()) > killed));
+      assertThat(other.api().get("/v1/windows/" + first.since())).isEqualTo(before);
+    }
+  }
+
+  /**
+   * Half of the batch is refunds, which take so long. The rest take a second, so only they differ.
+   */
+  private List<Change> findingsAfterABatch(Rig rig, LocalNode node, long refundUs)
+      throws Exception {
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      events.add(
+          new Event(System.currentTimeMillis(), "m", "eu", i % 2 == 0 ? refundUs : 1_000_000)
+              .describedBy(
+                  Labels.of(Map.of("endpoint", i % 2 == 0 ? "/refunds" : "/charges")), null));
+    }
+    rig.save(node, new BatchId("api", "a", batches++), events);
+    Thread.sleep(50);
+    return Json.read(node.api().get("/v1/changes"), Changes.class).changes().stream()
+        .filter(change -> change.kind().startsWith("label_"))
+        .toList();
   }
 
   /** For some windows, and then until they are published. */

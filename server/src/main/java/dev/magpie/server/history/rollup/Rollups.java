@@ -164,6 +164,9 @@ public final class Rollups {
   /** For an answer that takes its counts from elsewhere. The merchant may be empty. */
   public CompletableFuture<RangeFacts.Stepped> facts(
       long from, long to, Step leastStep, String merchant) {
+    if (context.format() < Version.FORMAT) {
+      throw Refusal.conflict("breakdowns and where need magpie upgrade --finalize first");
+    }
     return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0))
         .thenApply(answer -> Json.read(answer.json(), RangeFacts.Stepped.class));
   }

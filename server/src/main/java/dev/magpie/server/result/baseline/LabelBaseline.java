@@ -35,13 +35,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Views are folded after the result, so one thread at a time gives them to {@link #observe}, and
  * a result takes whatever findings are ready, without waiting. A row is judged as a region is, by
- * its median too. A new one is judged by what is usual for its table, until it has been usual by
- * that for long enough to have a past of its own. Rows go by a digest of their names, so that the
- * stored state is small whatever senders put into a label.
+ * its median and p90 too. A new one is judged by what is usual for its table, until it has been
+ * usual by that for long enough to have a past of its own. Rows go by a digest of their names, so
+ * that the stored state is small whatever senders put into a label.
  */
 public final class LabelBaseline {
   /** Rows and tables together. Those with the fewest events make room. */
-  private static final int MAX_TRACKED = 2048;
+  private static final int MAX_TRACKED = 1800;
 
   private static final int LISTED_OF_A_KIND = 20;
   private static final int LISTED_UNITS = 8;
@@ -59,7 +59,7 @@ public final class LabelBaseline {
 
   /** Of a row, or of the usual rows of a table together. */
   private static final class Past {
-    final UsualTraffic traffic = new UsualTraffic(0.5, RegionBaseline.TAIL);
+    final UsualTraffic traffic = new UsualTraffic(0.5, 0.1, RegionBaseline.TAIL);
     // A row's share of its table's base. A table's is that base, in events.
     Average share = Average.NONE;
     long newWindows;

@@ -35,7 +35,7 @@ function figuresOfSuspect({ kind, lower, upper, events_upper, at_least_times }, 
 /** @type {(change: Change, scene: Scene) => string} */
 function figuresOfChange({ kind, now, usual, q }, { layout }) {
   if (kind === "region_failing" || kind === "label_failing") return `${percent(now)} failed, usually ${percent(usual)}`;
-  if (kind === "region_slow" || kind === "label_slow") return `${q === 0.5 ? "median" : "p99"} at least ${latencyDown(now)}, usually ${latency(usual)}`;
+  if (kind === "region_slow" || kind === "label_slow") return `p${Math.round(100 * (q ?? 0.99))} at least ${latencyDown(now)}, usually ${latency(usual)}`;
   if (kind === "sources_silent") return `${whole(now)} report, usually ${whole(usual)}`;
   const [rate, usualRate] = [now, usual].map((count) => (count * 1000) / layout.window_ms);
   // An unlisted merchant's count is known only by the bound on all such merchants.
