@@ -33,7 +33,7 @@ The tables are full at any high rate, so the size hardly depends on the traffic.
 | When it is valid | The owner answers once the index is durable, with its writer's mark. The rule for a follower's state then covers it: it is dropped unless the next writer took over from that one. | A proof of its own. |
 | When to ask | At 88 to 93% of the window, by the log's name. A replay takes a fixed share of a window, so the lead is a share too. | A fixed second. |
 | Without one | The standby does nothing until the owner is suspected. | A replay of the window just before its close, which is when a node has least room. |
-| An urgent offer | Its heir waits 200 ms for the snapshot, and then replays. | Waiting for an owner that is late by its own account. |
+| A late owner's offer | Its heir begins to replay at once, and stops if the snapshot comes first. | Waiting 200 ms for it, as the heir of an owner that shuts down does. In the simulation of forty rough machines, one heir then got eight logs where six are allowed. |
 
 There is no snapshot above 30 MB, or if the sessions' checkpoint outweighs what has been logged since the last one, because senders decide how large that is.
 Views are not in it. A new owner makes them from the log after the result.

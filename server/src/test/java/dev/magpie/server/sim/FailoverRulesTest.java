@@ -362,8 +362,8 @@ class FailoverRulesTest {
             "the first standby follows the log",
             "Takeover.anHeirReadsOnly",
             STANDBY,
-            "follows() || isNext",
-            "isNext"),
+            "replays || follows()",
+            "replays"),
         new Rule(
             "it bears less while a result is due",
             "Takeover.aLogIsClaimedSooner",
@@ -475,7 +475,7 @@ class FailoverRulesTest {
             "inTurn.add(0, Context.RESULTS_LOG)",
             "inTurn.add(Context.RESULTS_LOG)"),
         new Rule(
-            "a late node follows no log", "LateOwner.ofThreeNodes", STANDBY, "mayFollow &&", ""),
+            "a late node follows no log", "LateOwner.ofThreeNodes", STANDBY, "&& mayFollow", ""),
         new Rule(
             "a surge on one node may pass",
             "LateOwner.aBriefSurge",

@@ -80,7 +80,8 @@ class LateOwnerScenariosTest {
     slow.groupBytesPerMs /= 4;
     assertOnTime(world, 1);
     int read = slow.entriesRead.size();
-    world.scheduler.runFor(WINDOW_MS);
+    // Not into the close, when the publisher may ask it for another's part.
+    world.scheduler.runFor(WINDOW_MS / 2 - 10);
     assertThat(slow.entriesRead.size()).isEqualTo(read);
   }
 

@@ -51,6 +51,9 @@ public final class Follower {
   private CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
   private long askedWindow = Long.MIN_VALUE;
 
+  // Whether a snapshot waits for the running replay to stop.
+  private volatile boolean overtaken;
+
   // If the replay began with a snapshot, the first window that was open in it.
   private volatile long skippedBelow = Long.MIN_VALUE;
 
@@ -96,12 +99,22 @@ public final class Follower {
     return asked;
   }
 
-  /** Unless a replay has begun since it was asked for. */
+  /** A replay that has begun since it was asked for gives way to it, unless that is done. */
   private synchronized CompletableFuture<?> beginWith(
       Snapshot snapshot, @Nullable DurableMark before) {
-    if (term == null && last.isDone() && Objects.equals(followed, before)) {
+    boolean overtakes =
+        !last.isDone() && followed != null && followed.writer() == snapshot.mark().writer();
+    if (term == null && (overtakes || (last.isDone() && Objects.equals(followed, before)))) {
       followed = snapshot.mark();
-      last = leased(CompletableFuture.supplyAsync(() -> load(snapshot), context.compute()));
+      overtaken = overtakes;
+      last =
+          leased(
+              last.handleAsync(
+                  (done, failure) -> {
+                    overtaken = false;
+                    return overtakes && done != null ? done : load(snapshot);
+                  },
+                  context.compute()));
     }
     return last;
   }
@@ -307,6 +320,8 @@ public final class Follower {
         throw new CancellationException();
       }
       replayedMs = taken.loop().nowMs();
+    } else if (overtaken) {
+      throw new CancellationException();
     }
     replayer.apply(entry, published.getAsLong());
   }

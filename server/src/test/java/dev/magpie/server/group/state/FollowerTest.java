@@ -255,6 +255,20 @@ class FollowerTest {
   }
 
   @Test
+  void aReplayGivesWayToASnapshot() {
+    Standby standby = new Standby();
+    log.readable = new CompletableFuture<>();
+    CompletableFuture<?> replay = standby.follower.catchUp(log.mark());
+    standby.answer.complete(snapshot());
+    log.readable.complete(null);
+    assertThat(replay).isCompletedExceptionally();
+
+    log.reads = 0;
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "before");
+    assertThat(log.reads).isZero();
+  }
+
+  @Test
   void aTakeoverDoesNotWaitForASnapshot() {
     assertThat(new Standby().knownAfterTakeOver()).containsExactly("first", "before");
   }
@@ -380,6 +394,7 @@ class FollowerTest {
     long writer;
     int reads;
     long firstRead;
+    CompletableFuture<Void> readable = completedFuture(null);
     CompletableFuture<Void> durable = completedFuture(null);
     int lost = -1;
 
@@ -396,8 +411,8 @@ class FollowerTest {
       if (from == lost) {
         return CompletableFuture.failedFuture(new LostEntries(log, from, from + 1));
       }
-      return completedFuture(
-          entries.subList((int) from, (int) (from < lost ? Math.min(lost, to) : to)));
+      return readable.thenApply(
+          now -> entries.subList((int) from, (int) (from < lost ? Math.min(lost, to) : to)));
     }
 
     @Override
