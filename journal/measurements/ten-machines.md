@@ -11,3 +11,5 @@ Ten servers with the target's load for each (3.75 M events a second, 2,500 sende
 2. What do a server and a close gain if senders leave one or two seconds between batches? That bounds what asking for longer intervals can give.
 
 Each server has four cores, and each of ten senders eight. No machine is replaced.
+
+A second cluster asks whether the changes that followed hold that rate, also when a server fails or turns slow.
