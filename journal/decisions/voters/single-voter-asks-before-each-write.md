@@ -36,6 +36,11 @@ Only the last two were built.
 
 A snapshot from before the cluster had a second storage machine knows nobody to ask. The terms name this.
 
+## What asking on two machines showed
+
+A node without a vote that upgrades a folder of format 8 or 9 first waits for the voters, to compare its settings. It answered the single voter's question only afterwards, so each would have waited for the other. It now answers before.
+By reading, the wait at a voter's start had the same circle before. Tests that used one voter and one absent node as a plain store now run on one machine, or have a second member.
+
 ## Tests
 
 In `SeatGrowthTest`, the first process stands for the snapshot: it idles without messages while the cluster grows from a copy of its disk. With the check taken out, it took a write that the real cluster lacked.

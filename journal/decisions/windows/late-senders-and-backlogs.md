@@ -31,3 +31,12 @@ Status: in force. A missing number and redated events count against a sender wit
 
 A batch cannot tell of events that were recorded after it was written. Until the batches in the sockets' buffers have arrived, a surge is unknown, which is the term about small senders.
 A new owner reads only the heads of earlier batches, so it counts one late event for a batch that is partly late.
+
+## The figures
+
+Seeds 71000 to 71199 were new to both judges of the simulation, which got no further excuse, and all passed. Their senders state no backlog. Nothing was measured on real nodes, nor was the CPU cost.
+
+| Senders | Short and unmarked | Short and marked | Complete and unmarked | Complete, and marked in or after a fault |
+|---|--:|--:|--:|--:|
+| Steady, two in five with watermarks | 0 | 413 | 2,253 | 1,655 |
+| Uneven, without watermarks | 0 | 460 | 1,331 | 3,730 |

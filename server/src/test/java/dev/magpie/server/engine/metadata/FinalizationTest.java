@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FinalizationTest {
   @Test
   void aMemberWhoseSessionHasOutlivedItIsDown(@TempDir Path dir) throws Exception {
-    try (Rig rig = new Rig(dir, 1)) {
+    try (Rig rig = new Rig(dir, 1).onOneMachine()) {
       Metadata voter = rig.startVoter(0).join();
       TestNode other = rig.startOther("n");
       other.join();

@@ -625,7 +625,9 @@ class FormerVotersTest {
   @Test
   void aNodeThatWasKilledBeforeItRegisteredInOlderMetadataIsNotTakenForRemoved() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
-      cluster.start("n");
+      // It confirms the single voter while the other is away.
+      cluster.start("m", "n");
+      cluster.node("m").join();
       cluster.node("n").join();
       cluster.stop("n");
       cluster.forget("v0", Metadata.MEMBERS_PATH + "/n");
@@ -691,18 +693,20 @@ class FormerVotersTest {
   void aNodeThatJoinedAgainAfterTheRemovalWhichOlderMetadataShowsIsNotTakenForRemoved()
       throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
-      cluster.start("n");
+      // It confirms the single voter while the other is away.
+      cluster.start("m", "n");
+      cluster.node("m").join();
       cluster.node("n").join();
       cluster.stop("n");
       cluster.node("v0").join().directory().expel("n").get();
       cluster.stopAll();
       Path backup = cluster.backUp("v0");
       Rig.delete(cluster.dataDir("n"));
-      cluster.start("v0", "n");
+      cluster.start("v0", "m", "n");
       cluster.node("n").join();
-      cluster.stop("n", "v0");
+      cluster.stop("n", "m", "v0");
       Rig.copy(backup, cluster.dataDir("v0"));
-      cluster.start("v0", "n");
+      cluster.start("v0", "m", "n");
 
       assertThatCode(cluster.node("n")::join).doesNotThrowAnyException();
     }

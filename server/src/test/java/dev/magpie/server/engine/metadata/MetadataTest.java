@@ -43,7 +43,7 @@ class MetadataTest {
 
   @BeforeEach
   void found(@TempDir Path dir) throws Exception {
-    rig = new Rig(dir, 1);
+    rig = new Rig(dir, 1).onOneMachine();
     voter = rig.startVoter(0);
     first = voter.join();
   }

@@ -29,6 +29,7 @@ final class Rig implements AutoCloseable {
   final Path dir;
   final List<Endpoint> voters;
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
+  private boolean sharesMachine;
 
   Rig(Path dir, int voterCount) {
     this.dir = dir;
@@ -44,7 +45,16 @@ final class Rig implements AutoCloseable {
   }
 
   NodeConfig config(Endpoint self) {
-    return NodeConfig.local(self, dir.resolve(self.id()), voters, 3, SETTINGS);
+    NodeConfig apart = NodeConfig.local(self, dir.resolve(self.id()), voters, 3, SETTINGS);
+    return sharesMachine
+        ? NodeConfig.parse(apart.toToml().replaceFirst("machine = .*", "machine = \"one\""), dir)
+        : apart;
+  }
+
+  /** A single voter then needs no other node to confirm it, so those may come and go. */
+  Rig onOneMachine() {
+    sharesMachine = true;
+    return this;
   }
 
   /** A voter that has every election port wrong, its own too, and all other ports right. */

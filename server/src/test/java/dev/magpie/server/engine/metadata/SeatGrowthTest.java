@@ -337,6 +337,23 @@ class SeatGrowthTest {
   }
 
   @Test
+  void aRunningSingleVoterGoesOnOnceItsOnlyOtherMemberIsReplacedByAnEmptyNode() throws Exception {
+    cluster = new VoterCluster(dir, 1).found();
+    join("n");
+    cluster.write("v0", 5);
+    cluster.stop("n");
+    cluster.tryToWrite(cluster.node("v0"));
+    cluster.awaitWaiting("v0", UNCONFIRMED);
+
+    Rig.delete(cluster.dataDir("n"));
+    cluster.moveTo("n", Rig.endpoint("n"));
+    join("n");
+
+    cluster.write("v0", 5);
+    cluster.assertNothingLost("v0");
+  }
+
+  @Test
   void anEmptyNodeAtANewAddressConfirmsASingleVoterInALostMembersPlace() throws Exception {
     foundWithMembersAndStop("m", "n");
     Rig.delete(cluster.dataDir("n"));

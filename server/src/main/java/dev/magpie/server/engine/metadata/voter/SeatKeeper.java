@@ -92,9 +92,7 @@ public final class SeatKeeper implements AutoCloseable {
                 : CompletableFuture.failedFuture(
                     Refusal.unavailable(
                         config.id() + " is now at the address of " + request.heir())));
-    peers.serve(
-        StorageRollCall.Question.class,
-        question -> completedFuture(seating.report(clusterId, config.machine())));
+    seating.answerFirstVoter(peers, () -> clusterId, config.machine());
     thread.start();
     restorer.scheduleWithFixedDelay(this::restoreFiles, RESTORE_MS, RESTORE_MS, MILLISECONDS);
   }

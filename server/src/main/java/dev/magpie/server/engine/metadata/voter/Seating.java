@@ -1,10 +1,13 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Iterables;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Seat;
+import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.metadata.Identity;
 import dev.magpie.server.engine.metadata.KeptFile;
 import java.io.IOException;
@@ -403,6 +406,12 @@ public final class Seating {
       file.write(ListFile.bytesOf(now));
       saved = now;
     }
+  }
+
+  /** A single voter serves only with this answer, so give it before you wait for that voter. */
+  public void answerFirstVoter(Peers peers, Supplier<@Nullable String> clusterId, String machine) {
+    peers.serve(
+        StorageRollCall.Question.class, asked -> completedFuture(report(clusterId.get(), machine)));
   }
 
   /** For the thread that saves. */
