@@ -43,3 +43,17 @@ Making records of classes that only hold their collaborators would save about 17
 
 Only a change of promises: the end of 0.5.0 beside this release, a simpler rule for `cut_short`, or dropping BookKeeper's journal or `PlainBatchJson`.
 [The earlier entry](group-packages.md) has the sizes of three of these.
+
+## A second search
+
+Labels needed about 1,500 more lines of room. A second reader followed all calls from the other modules through the class files, and read `api.routes`, `api.http`, `api.otlp`, `api.metrics`, `config`, `node`, `security`,
+`contracts`, `group.spans`, `legacy`, the metadata's client, and storage's writers and fleet. That gave under 100 lines.
+
+| Deleted | Replaced by |
+|---|---|
+| The defaults of `Fleet`, its second `recover`, an unused parameter and a factory | Nothing. They served the external BookKeeper |
+| Four timers that limit a log's messages | Guava's `RateLimiter` |
+| A second way to replace a file, and one to read a resource | `DurableFiles`, and Guava |
+| Eight members that only tests called, and the login to an external ZooKeeper | Nothing |
+
+`Fleet` itself stays, since four tests put faults in through it. `SharedAnswer` and `SharedQuestion` look alike, but only one needs a loop. ZooKeeper's own client could replace Curator, which would save jars and no lines.

@@ -76,8 +76,8 @@ class PowerCutIT {
         LoopDisks disks = new LoopDisks(rig.cluster, 32)) {
       LocalNode node = rig.cluster.nodes().get(0);
       Path tokens = node.dataDir().resolve("tokens.toml");
-      TokenFile.add(tokens, "kept", Set.of(Scope.READ));
-      TokenFile.add(tokens, "leaked", Set.of(Scope.READ));
+      TokenFile.add(tokens, "kept", Set.of(Scope.READ), entry -> entry);
+      TokenFile.add(tokens, "leaked", Set.of(Scope.READ), entry -> entry);
       DurableFiles.sync(node.dataDir());
 
       TokenFile.revoke(tokens, "leaked");

@@ -3,11 +3,10 @@ package dev.magpie.server.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.server.contracts.runtime.Threads;
+import dev.magpie.server.engine.metadata.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +56,7 @@ final class TimeFile implements AutoCloseable {
       return;
     }
     try {
-      Path draft = file.resolveSibling(NAME + ".new");
-      Files.deleteIfExists(draft);
-      Files.writeString(draft, lineOf(timeMs), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.replaceLazily(file, draft -> Files.writeString(draft, lineOf(timeMs)));
       writtenMs = timeMs;
     } catch (IOException e) {
       LOG.debug("Cannot write {} for now", file, e);

@@ -1,5 +1,6 @@
 package dev.magpie.server.security;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.magpie.protocol.Pem;
 import dev.magpie.server.config.SecurityFiles;
 import io.netty.channel.Channel;
@@ -16,7 +17,6 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -39,7 +39,7 @@ public final class NodeTls {
   private final SslContext client;
   private final SSLContext forSockets;
   private final HandshakeLimiter strangers = new HandshakeLimiter(MAX_STRANGERS);
-  private long nextWarningNanos = System.nanoTime();
+  private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
 
   public NodeTls(SecurityFiles files) throws IOException {
     CertifiedKey self = CertifiedKey.read(files.certificate(), files.key());
@@ -78,17 +78,14 @@ public final class NodeTls {
             done -> {
               // Otherwise a node of another authority would look merely silent.
               if (done.cause() instanceof SSLException e
-                  && e.getCause() instanceof CertificateException bad) {
-                warnSparingly(channel, bad);
+                  && e.getCause() instanceof CertificateException bad
+                  && warnings.tryAcquire()) {
+                LOG.warn(
+                    "security.ca does not vouch for {}: {}",
+                    channel.remoteAddress(),
+                    bad.getMessage());
               }
             });
-  }
-
-  private synchronized void warnSparingly(Channel channel, CertificateException bad) {
-    if (System.nanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-      LOG.warn("security.ca does not vouch for {}: {}", channel.remoteAddress(), bad.getMessage());
-    }
   }
 
   /** Or the node would start, and every other would hang up on it without saying why. */

@@ -71,12 +71,10 @@ public final class TokenFile {
     return parse(file, TextFiles.read(file));
   }
 
-  /** Returns the new token, of which the file keeps only the hash. */
-  public static String add(Path file, String name, Set<Scope> scopes) throws IOException {
-    return add(file, name, scopes, UnaryOperator.identity());
-  }
-
-  /** The same, with a change to the default limits that holds from the token's first moment. */
+  /**
+   * Returns the new token, of which the file keeps only the hash. The limits hold from its first
+   * moment.
+   */
   public static String add(Path path, String name, Set<Scope> scopes, UnaryOperator<Entry> limit)
       throws IOException {
     byte[] secret = new byte[32];

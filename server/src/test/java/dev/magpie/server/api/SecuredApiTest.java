@@ -77,7 +77,8 @@ class SecuredApiTest extends ServedApi {
   void secure() throws Exception {
     secrets = Secrets.open(dir);
     for (Scope scope : Scope.values()) {
-      onlyFor.put(scope, TokenFile.add(secrets.tokens(), scope + "-only", Set.of(scope)));
+      onlyFor.put(
+          scope, TokenFile.add(secrets.tokens(), scope + "-only", Set.of(scope), entry -> entry));
     }
     guard = ApiSecurity.open(secrets.certify("n1", List.of("127.0.0.1")));
     security = guard;

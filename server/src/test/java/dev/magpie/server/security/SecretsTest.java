@@ -100,7 +100,7 @@ class SecretsTest {
   @Test
   void aStrictUmaskLeavesTheTokenFileReadable(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("tokens.toml");
-    TokenFile.add(file, "old", Set.of(Scope.READ));
+    TokenFile.add(file, "old", Set.of(Scope.READ), entry -> entry);
     Process revoke =
         new ProcessBuilder(
                 "sh",
@@ -123,7 +123,7 @@ class SecretsTest {
   @Test
   void aChangeToTheTokenFileUndoesNoneThatIsMadeAtTheSameTime(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("tokens.toml");
-    TokenFile.add(file, "old", Set.of(Scope.READ));
+    TokenFile.add(file, "old", Set.of(Scope.READ), entry -> entry);
     FutureTask<Boolean> revocation =
         new FutureTask<>(
             () -> {
@@ -153,10 +153,10 @@ class SecretsTest {
   @Test
   void aChangeThroughALinkReachesTheFileThatItNames(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("tokens.toml");
-    TokenFile.add(file, "old", Set.of(Scope.READ));
+    TokenFile.add(file, "old", Set.of(Scope.READ), entry -> entry);
     Path link = Files.createSymbolicLink(dir.resolve("link"), file.getFileName());
 
-    TokenFile.add(link, "new", Set.of(Scope.READ));
+    TokenFile.add(link, "new", Set.of(Scope.READ), entry -> entry);
     TokenFile.change(link, "new", entry -> entry.limitedTo(List.of("shop"), entry.limits()));
     TokenFile.revoke(link, "old");
 
@@ -181,7 +181,7 @@ class SecretsTest {
   @Test
   void aSpoiltTokenFileChangesNothingUntilItIsMended(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("tokens.toml");
-    String token = TokenFile.add(file, "old", Set.of(Scope.READ));
+    String token = TokenFile.add(file, "old", Set.of(Scope.READ), entry -> entry);
     try (Tokens tokens = new Tokens(file, new AuditLog())) {
       Tokens.Pass pass = tokens.check(token, Scope.READ);
       Files.writeString(file, "[old]\nsha256 = 'cut sh");
@@ -189,7 +189,7 @@ class SecretsTest {
       assertThat(pass.isValid()).isTrue();
 
       Path mended = dir.resolve("mended.toml");
-      String next = TokenFile.add(mended, "new", Set.of(Scope.READ));
+      String next = TokenFile.add(mended, "new", Set.of(Scope.READ), entry -> entry);
       Files.move(mended, file, StandardCopyOption.ATOMIC_MOVE);
       while (pass.isValid()) {
         Thread.sleep(20);

@@ -54,7 +54,8 @@ class RegionScenariosTest {
 
   private void assertSecondGroupLacks(Batch batch) {
     int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);
-    GroupRequests.SavedQuery query = GroupRequests.SavedQuery.of(second, batch);
+    GroupRequests.SavedQuery query =
+        new GroupRequests.SavedQuery(second, batch.id(), batch.retryInfo(), batch.spans().bytes());
     var answer = core().context().askOwner(Context.groupLog(second), query, FRESH_MS);
     world.scheduler.runFor(FRESH_MS);
     assertThat(requireNonNull(answer.getNow(null)).saved()).isFalse();

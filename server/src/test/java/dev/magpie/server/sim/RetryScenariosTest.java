@@ -120,7 +120,8 @@ class RetryScenariosTest {
     Core deposed = requireNonNull(owner.core());
     deposed.groups().save(group, Batch.of(batch.id(), List.of(new Event(0, SHOP, "eu", 2))));
     world.scheduler.runFor(40);
-    GroupRequests.SavedQuery query = GroupRequests.SavedQuery.of(group, batch);
+    GroupRequests.SavedQuery query =
+        new GroupRequests.SavedQuery(group, batch.id(), batch.retryInfo(), batch.spans().bytes());
     CompletableFuture<Throwable> failure =
         deposed
             .context()

@@ -47,7 +47,7 @@ final class SimulatedBookie {
     this.restart = restart;
     this.loop = life.newStorageLoop();
     guard.begin(run);
-    repair = new Repair(store, (OwnFleet) store.fleet(), guard, disk, replaceAfter, loop, loop);
+    repair = new Repair(store, (OwnFleet) store.own(), guard, disk, replaceAfter, loop, loop);
   }
 
   boolean isRunning() {

@@ -37,7 +37,7 @@ final class StorageMachine {
     disk.cutPower();
     Runnable again = () -> life.later(scheduler.between(100, 1000), () -> start(life, store));
     long newest = disk.ledgers().stream().max(Long::compare).orElse(0L);
-    ((OwnFleet) store.fleet())
+    ((OwnFleet) store.own())
         .ids()
         .beginRun(host.id, newest)
         .whenComplete(

@@ -2,6 +2,7 @@ package dev.magpie.server.api.http;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -9,9 +10,7 @@ import dev.magpie.server.contracts.runtime.NoAnswer;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +20,7 @@ public final class Problems {
   public static final String TYPE = "application/problem+json";
 
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
-  private static final long LOG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final AtomicLong NEXT_LOG_NANOS = new AtomicLong(System.nanoTime());
+  private static final RateLimiter LOGGED = RateLimiter.create(1.0 / 10);
 
   /** Magpie's own programs read only 64 KiB of a problem. */
   private static final int MAX_BARRED_BYTES = 56_000;
@@ -82,9 +80,7 @@ public final class Problems {
   }
 
   private static void logSparingly(Throwable cause) {
-    long now = System.nanoTime();
-    long next = NEXT_LOG_NANOS.get();
-    if (now - next >= 0 && NEXT_LOG_NANOS.compareAndSet(next, now + LOG_PAUSE_NANOS)) {
+    if (LOGGED.tryAcquire()) {
       LOG.warn("A request failed unexpectedly; others are not logged for 10 s", cause);
     }
   }

@@ -1,10 +1,10 @@
 package dev.magpie.server.api.otlp;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.magpie.server.api.metrics.Page;
 import java.net.SocketAddress;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -15,11 +15,10 @@ import org.slf4j.event.Level;
  */
 public final class SpanCounts {
   private static final Logger LOG = LoggerFactory.getLogger(SpanCounts.class);
-  private static final long LOG_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private static final class Tally {
     long spans;
-    long nextLogNanos = System.nanoTime();
+    final RateLimiter logged = RateLimiter.create(1.0 / 60);
   }
 
   private final Map<Omission, Tally> omitted = new EnumMap<>(Omission.class);
@@ -40,9 +39,7 @@ public final class SpanCounts {
   private void add(Omission reason, ExportReport.Omitted some, SocketAddress caller) {
     Tally tally = tallyOf(reason);
     tally.spans += some.spans();
-    long now = System.nanoTime();
-    if (now - tally.nextLogNanos >= 0) {
-      tally.nextLogNanos = now + LOG_PAUSE_NANOS;
+    if (tally.logged.tryAcquire()) {
       LOG.atLevel(reason == Omission.NOT_SERVER ? Level.INFO : Level.WARN)
           .log(
               "{} {} spans from {} ({}, {} so far; logged once a minute): {}",

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.port;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.RetryInfo;
@@ -9,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +22,11 @@ final class RefusalCounts {
 
   private static final String OTHER_TOKENS = "(other)";
   private static final Logger LOG = LoggerFactory.getLogger(RefusalCounts.class);
-  private static final long LOG_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_DETAIL_CHARS = 400;
 
   private record Kind(Reason reason, String token) {}
 
-  private record Tally(LongAdder count, AtomicLong nextLogNanos) {}
+  private record Tally(LongAdder count, RateLimiter logged) {}
 
   private final Set<String> namedTokens = ConcurrentHashMap.newKeySet();
   private final Map<Kind, Tally> reasons = new ConcurrentHashMap<>();
@@ -52,13 +50,9 @@ final class RefusalCounts {
   void ofReason(Refusal refusal, String token, SocketAddress caller) {
     Reason reason = refusal.reason();
     Tally tally = tallyOf(reason, token);
-    long now = System.nanoTime();
     tally.count.increment();
-    long next = tally.nextLogNanos.get();
     // Readers are told "not found" all day, as they wait for the next window.
-    if (reason != Reason.NOT_FOUND
-        && now - next >= 0
-        && tally.nextLogNanos.compareAndSet(next, now + LOG_PAUSE_NANOS)) {
+    if (reason != Reason.NOT_FOUND && tally.logged.tryAcquire()) {
       boolean passing = reason == Reason.UNAVAILABLE || reason == Reason.OVERLOADED;
       LOG.atLevel(passing ? Level.INFO : Level.WARN)
           .log(
@@ -78,7 +72,7 @@ final class RefusalCounts {
     }
     return reasons.computeIfAbsent(
         new Kind(reason, namedTokens.contains(token) ? token : OTHER_TOKENS),
-        first -> new Tally(new LongAdder(), new AtomicLong(System.nanoTime())));
+        first -> new Tally(new LongAdder(), RateLimiter.create(1.0 / 60)));
   }
 
   /** A detail may quote the caller, who must not be able to forge a line of the log. */

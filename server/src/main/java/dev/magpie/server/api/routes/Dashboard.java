@@ -2,17 +2,16 @@ package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.Resources;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPOutputStream;
@@ -90,8 +89,8 @@ final class Dashboard {
   }
 
   static byte[] read(String resource) {
-    try (InputStream in = Dashboard.class.getResourceAsStream(resource)) {
-      return Objects.requireNonNull(in, resource).readAllBytes();
+    try {
+      return Resources.toByteArray(Resources.getResource(Dashboard.class, resource));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

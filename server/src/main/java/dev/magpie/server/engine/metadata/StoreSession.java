@@ -241,10 +241,8 @@ final class StoreSession implements AutoCloseable {
     // Not ZooKeeper's own TLS: InnerPorts gives ours to every channel of Netty.
     settings.setProperty(
         ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, CheckedClientSocket.class.getName());
-    // Without a login file SASL does nothing but look up the server's name, which can hang.
-    if (System.getProperty("java.security.auth.login.config") == null) {
-      settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    }
+    // SASL would do nothing but look up the server's name, which can hang.
+    settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     ZooKeeper zk = new ZooKeeper(names, SESSION_MS, watcher, false, picker, settings);
     WriteAccess.claim(zk);
     Function<ZooKeeper, CompletableFuture<Boolean>> test = admission;

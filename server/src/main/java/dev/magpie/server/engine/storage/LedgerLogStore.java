@@ -117,17 +117,9 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
             new AppendQueue(loop));
   }
 
-  /** Keeps the logs on the cluster's own storage nodes. */
-  public static LedgerLogStore embedded(
-      String nodeId,
-      String clusterId,
-      Directory directory,
-      Documents documents,
-      LogSettings settings) {
-    return embedded(nodeId, clusterId, directory, documents, settings, BookieConnections.Gate.OPEN);
-  }
-
-  /** The same, but it connects only to those that pass the gate. */
+  /**
+   * Keeps the logs on the cluster's storage nodes, and connects only to those that pass the gate.
+   */
   public static LedgerLogStore embedded(
       String nodeId,
       String clusterId,
@@ -139,16 +131,9 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets);
     LedgerIds ids = new LedgerIds(documents, loop, new Random());
     BookieConnections bookies = new BookieConnections(sockets, clusterId, directory, ids, gate);
-    return start(
+    Fleet fleet =
         new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop)
-            .heeding(new Histories(documents)),
-        documents,
-        settings,
-        loop);
-  }
-
-  private static LedgerLogStore start(
-      Fleet fleet, Documents documents, LogSettings settings, ThreadLoop loop) {
+            .heeding(new Histories(documents));
     ThreadLoop probes = new ThreadLoop("log-probes", ThreadLoop.HALT);
     Runnable endThreads =
         () -> {
@@ -376,10 +361,6 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     closeWriters();
     fleet.close();
     endThreads.run();
-  }
-
-  public Fleet fleet() {
-    return fleet;
   }
 
   /** Only tests give a store another kind of fleet. */

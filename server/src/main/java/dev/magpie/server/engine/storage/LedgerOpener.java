@@ -48,7 +48,7 @@ final class LedgerOpener {
     // Settled before the id, so that a writer which is resumed cannot settle it anew.
     List<String> down = members.stream().filter(node -> !health.of(node).isUp()).limit(1).toList();
     return fleet
-        .create(log, members, rollOver)
+        .create(log, rollOver)
         .thenComposeAsync(
             id ->
                 await(

@@ -1,6 +1,5 @@
 package dev.magpie.server.group.owner;
 
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -26,11 +25,7 @@ public final class GroupRequests {
   @SuppressWarnings("ArrayRecordComponent")
   @Peers.Named("shard.saved-query")
   public record SavedQuery(int group, BatchId id, RetryInfo label, byte[] spans)
-      implements Peers.Request<Saved> {
-    public static SavedQuery of(int group, Batch batch) {
-      return new SavedQuery(group, batch.id(), batch.retryInfo(), batch.spans().bytes());
-    }
-  }
+      implements Peers.Request<Saved> {}
 
   public record Saved(boolean saved) {}
 

@@ -80,7 +80,7 @@ class AllThreeTest extends TenEntriesFixture {
 
     writer.append(AFTER_THE_RESUME).exceptionally(refused -> null).join();
 
-    assertThat(own.store.fleet().bookies().read(others.get(1), ledger(), 11, 12).join()).isEmpty();
+    assertThat(own.store.own().bookies().read(others.get(1), ledger(), 11, 12).join()).isEmpty();
   }
 
   @ParameterizedTest

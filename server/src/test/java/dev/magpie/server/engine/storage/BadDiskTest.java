@@ -304,7 +304,7 @@ class BadDiskTest extends StorageFixture {
       Segment open = requireNonNull(client.manifest(LOG).open());
       for (long index : List.of(0L, 2L)) {
         LedgerEntry entry = LedgerEntry.of(open.ledger(), open.entryOf(index), 0, 0, new byte[7]);
-        client.store.fleet().bookies().restore("c", entry).join();
+        client.store.own().bookies().restore("c", entry).join();
       }
     }
     cluster.stop("a", "b");
@@ -590,7 +590,7 @@ class BadDiskTest extends StorageFixture {
       written.append(writer, 10);
       long ledger = client.manifest(LOG).openLedger();
       LedgerEntry entry = LedgerEntry.of(ledger, 11, 10, 0, new byte[7]);
-      client.store.fleet().bookies().append("b", entry).join();
+      client.store.own().bookies().append("b", entry).join();
       return new DurableMark(ledger, 11, ledger);
     }
   }

@@ -6,7 +6,6 @@ import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.fleet.Bookies;
 import dev.magpie.server.engine.storage.fleet.Bookies.Added;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -17,8 +16,8 @@ class BookiesTest extends StorageFixture {
     cluster.start("a");
     Client client = cluster.client();
     StorageCluster.await(() -> client.store.health().of("a").isUp());
-    Bookies bookies = client.store.fleet().bookies();
-    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
+    Bookies bookies = client.store.own().bookies();
+    long ledger = client.store.own().create(LOG, false).join();
     assertThat(bookies.fenceAndRead("a", ledger, 0).join().knows())
         .isEqualTo(Bookies.Knows.NEVER_HAD_IT);
 
@@ -36,8 +35,8 @@ class BookiesTest extends StorageFixture {
     cluster.start("a");
     Client client = cluster.client();
     StorageCluster.await(() -> client.store.health().of("a").isUp());
-    Bookies bookies = client.store.fleet().bookies();
-    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
+    Bookies bookies = client.store.own().bookies();
+    long ledger = client.store.own().create(LOG, false).join();
 
     for (long id = 0; id < 5; id++) {
       LedgerEntry entry = LedgerEntry.of(ledger, id, -1, 100, new byte[100]);
@@ -52,15 +51,21 @@ class BookiesTest extends StorageFixture {
     cluster.start("a");
     Client client = cluster.client();
     StorageCluster.await(() -> client.store.health().of("a").isUp());
-    Bookies bookies = client.store.fleet().bookies();
-    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
+    Bookies bookies = client.store.own().bookies();
+    long ledger = client.store.own().create(LOG, false).join();
     LedgerEntry entry = LedgerEntry.of(ledger, 0, -1, 100, new byte[100]);
     assertThat(bookies.append("a", entry).join()).isEqualTo(Added.SYNCED);
     assertThat(bookies.read("a", ledger, 0, 1).join()).hasSize(1);
 
     try (LedgerLogStore other =
-        LedgerLogStore.embedded("reader", "other", client, client.documents, cluster.settings)) {
-      assertThat(other.fleet().bookies().read("a", ledger, 0, 1).join()).isEmpty();
+        LedgerLogStore.embedded(
+            "reader",
+            "other",
+            client,
+            client.documents,
+            cluster.settings,
+            node -> CompletableFuture.completedFuture(null))) {
+      assertThat(other.own().bookies().read("a", ledger, 0, 1).join()).isEmpty();
     }
   }
 }

@@ -254,7 +254,7 @@ class DamagedCopiesTest extends StorageFixture {
     StorageCluster.await(() -> isMember("a", 10, client));
 
     long entry = old.entryOf(10);
-    assertThat(client.store.fleet().bookies().read("a", old.ledger(), entry, entry + 1).join())
+    assertThat(client.store.own().bookies().read("a", old.ledger(), entry, entry + 1).join())
         .hasSize(1);
   }
 
@@ -322,7 +322,7 @@ class DamagedCopiesTest extends StorageFixture {
 
   private void awaitReturnedEntriesOn(String node, Client client) throws Exception {
     Manifest manifest = client.manifest(LOG);
-    Bookies bookies = client.store.fleet().bookies();
+    Bookies bookies = client.store.own().bookies();
     for (long index : LongStream.range(0, 12).filter(each -> each != 10).toArray()) {
       Segment segment = manifest.segments().get(manifest.placeOf(index));
       long entry = segment.entryOf(index);
@@ -337,7 +337,7 @@ class DamagedCopiesTest extends StorageFixture {
   /** A receipt says only that two of the three members have an entry. */
   private void awaitAllEntriesOn(String node, Client client) throws Exception {
     Manifest manifest = client.manifest(LOG);
-    Bookies bookies = client.store.fleet().bookies();
+    Bookies bookies = client.store.own().bookies();
     for (Segment segment : manifest.segments()) {
       long end = Math.min(12, manifest.endOf(manifest.segments().indexOf(segment)));
       long entries = segment.entryOf(end);

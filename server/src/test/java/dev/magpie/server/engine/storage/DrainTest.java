@@ -213,7 +213,7 @@ class DrainTest extends StorageFixture {
   }
 
   private static long idsTaken(Client client) {
-    return ((OwnFleet) client.store.fleet()).ids().read(true).join().next();
+    return ((OwnFleet) client.store.own()).ids().read(true).join().next();
   }
 
   private void drain(String... nodes) {

@@ -22,8 +22,8 @@ class ForgottenRequestsTest extends StorageFixture {
     cluster.start("a");
     Client client = cluster.client();
     StorageCluster.await(() -> client.store.health().of("a").isUp());
-    Bookies bookies = client.store.fleet().bookies();
-    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
+    Bookies bookies = client.store.own().bookies();
+    long ledger = client.store.own().create(LOG, false).join();
     long tail = ManifestTail.keyOf(LOG);
 
     client.to("a").takeSnapshot();

@@ -137,7 +137,7 @@ class FourCopiesTest extends FourCopiesFixture {
     own.documents.out = false;
     cluster.start("e");
     await(() -> own.store.health().of("e").isFit());
-    Bookies bookies = own.store.fleet().bookies();
+    Bookies bookies = own.store.own().bookies();
     await(() -> bookies.fenceAndRead("e", OwnFleet.TAILS_LEDGER, 0).join().entry() != null);
     own.documents.out = true;
     acknowledgeTenWithoutC();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
+import dev.magpie.server.engine.storage.bookie.StorageFolder;
 import dev.magpie.server.engine.storage.bookie.StorageNode;
 import dev.magpie.server.engine.storage.bookie.StorageSettings;
 import dev.magpie.server.engine.storage.fleet.Bookies;
@@ -19,6 +20,7 @@ import dev.magpie.server.engine.storage.manifest.ManifestTail;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -63,12 +65,12 @@ class LiveCopyTest extends StorageFixture {
       Client rehearser = drill.client();
       rehearser.store.declareLost("c").join();
       // The real c would refuse a ledger from before its start.
-      ((OwnFleet) rehearser.store.fleet()).ids().restore(List.of(), 1L << 53).join();
+      ((OwnFleet) rehearser.store.own()).ids().restore(List.of(), 1L << 53).join();
       new Written(LOG, 100).append(rehearser.takeOver(LOG, 2), 20);
       // A later entry of the real log shows that c has had time to take the drill's.
       written.append(writer, 5);
       long real = client.manifest(LOG).openLedger();
-      Bookies bookies = client.store.fleet().bookies();
+      Bookies bookies = client.store.own().bookies();
       await(() -> !bookies.read("c", real, 10, 11).join().isEmpty());
 
       assertThat(bookies.read("c", rehearser.manifest(LOG).openLedger(), 0, 1).join()).isEmpty();
@@ -136,16 +138,23 @@ class LiveCopyTest extends StorageFixture {
     cluster.start(ALL);
     try (Client client = cluster.client();
         LedgerLogStore store =
-            LedgerLogStore.embedded("c", StorageCluster.ID, client, metadata, cluster.settings);
+            LedgerLogStore.embedded(
+                "c",
+                StorageCluster.ID,
+                client,
+                metadata,
+                cluster.settings,
+                node -> CompletableFuture.completedFuture(null));
         StorageNode twin =
             StorageNode.start(
                 store,
-                new StorageSettings(
-                    folder.resolve("drill/c"),
-                    "127.0.0.1",
-                    freePort(),
-                    Long.MAX_VALUE,
-                    Duration.ofMinutes(5)))) {
+                new StorageFolder(
+                    new StorageSettings(
+                        folder.resolve("drill/c"),
+                        "127.0.0.1",
+                        freePort(),
+                        Long.MAX_VALUE,
+                        Duration.ofMinutes(5))))) {
       await(() -> twin.waitingFor().toString().contains("different copies"));
     }
     Histories histories = new Histories(metadata);

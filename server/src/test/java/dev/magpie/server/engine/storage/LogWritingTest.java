@@ -153,7 +153,7 @@ class LogWritingTest extends StorageFixture {
     Segment first = two.manifest(LOG).segments().get(0);
     LedgerEntry late = LedgerEntry.of(first.ledger(), 11, 10, 0, new byte[1]);
     for (String node : first.members()) {
-      assertThat(one.store.fleet().bookies().append(node, late).join())
+      assertThat(one.store.own().bookies().append(node, late).join())
           .isEqualTo(Bookies.Added.REFUSED);
     }
     CompletableFuture<Void> append = written.append(old);
@@ -175,7 +175,7 @@ class LogWritingTest extends StorageFixture {
     one.to("c").pause();
     written.append(old);
     long ledger = one.manifest(LOG).openLedger();
-    await(() -> !reader.store.fleet().bookies().read("a", ledger, 11, 12).join().isEmpty());
+    await(() -> !reader.store.own().bookies().read("a", ledger, 11, 12).join().isEmpty());
 
     Client two = cluster.client();
     two.to("a").reset(1);

@@ -124,10 +124,10 @@ class ManifestTailTest extends OldMetadataFixture {
     cluster.start("d", "e");
     Client client = cluster.client();
     List<String> members = List.of("c", "d", "e");
-    long ledger = client.store.fleet().create(LOG, members, true).join();
+    long ledger = client.store.own().create(LOG, true).join();
     for (String node : List.of("d", "e")) {
       LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, 0, new byte[0]);
-      await(() -> client.store.fleet().bookies().append(node, marker).join() == Added.SYNCED);
+      await(() -> client.store.own().bookies().append(node, marker).join() == Added.SYNCED);
     }
     client
         .store
@@ -204,7 +204,7 @@ class ManifestTailTest extends OldMetadataFixture {
         written.append(writer, 10);
         cluster.stop(node);
         cluster.start(node);
-        long run = ((OwnFleet) cluster.node(node).store().fleet()).ids().runOf(node);
+        long run = ((OwnFleet) cluster.node(node).store().own()).ids().runOf(node);
         await(() -> writer.mark().segment() > run);
       }
     }
@@ -241,7 +241,7 @@ class ManifestTailTest extends OldMetadataFixture {
     long ledger = writeToThree(client, 1).mark().segment();
     await(() -> !cluster.node("c").files("entries.tail").isEmpty());
     client.documents.out = true;
-    client.store.fleet().bookies().append("c", LedgerEntry.of(ledger, 1, 0, 7, new byte[7])).join();
+    client.store.own().bookies().append("c", LedgerEntry.of(ledger, 1, 0, 7, new byte[7])).join();
     cluster.stop("c");
     Client next = cluster.client();
     next.takeOver(LOG, 2);
@@ -281,7 +281,7 @@ class ManifestTailTest extends OldMetadataFixture {
     Client client = cluster.client();
     // A member that has not answered yet would be left out, and this writer cannot roll over.
     await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isUp()));
-    Fleet fleet = client.store.fleet();
+    Fleet fleet = client.store.own();
     CompletableFuture<Void> delivered = new CompletableFuture<>();
     InvocationHandler slowWithTails =
         (proxy, method, arguments) ->

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +89,7 @@ abstract class OldMetadataFixture extends StorageFixture {
     Map<String, Integer> versions = new HashMap<>();
     for (String node : nodes) {
       cluster.node(node).store().manifests().readLatest(LOG).join();
-      cluster.node(node).store().fleet().create(LOG, List.of(), false).join();
+      cluster.node(node).store().own().create(LOG, false).join();
       versions.put(node, versionOfHistory(node));
     }
     for (String node : nodes) {

@@ -124,7 +124,7 @@ class OneSoundMemberTest extends TenEntriesFixture {
     Segment open = requireNonNull(observer.manifest(LOG).open());
     long entries = open.entryOf(written.end());
     Map<String, Long> all = Map.of("a", entries, "b", entries, "c", entries);
-    await(() -> observer.store.fleet().recordedProgress(open).join().equals(all));
+    await(() -> observer.store.own().recordedProgress(open).join().equals(all));
     observer.close();
     own.close();
     members.forEach(node -> cluster.node(node).documents().out = true);

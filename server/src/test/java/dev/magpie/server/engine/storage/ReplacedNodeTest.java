@@ -63,7 +63,7 @@ class ReplacedNodeTest extends StorageFixture {
     // Without the new ledger that a takeover makes meanwhile, which would tell it of the change.
     Segment open = stale.manifest(LOG).segments().get(0);
     assertThatThrownBy(
-            stale.store.fleet().recover(open, new FourthMemberWaits().begin(LOG, 2, 0))::join)
+            stale.store.own().recover(open, new FourthMemberWaits().begin(LOG, 2, 0))::join)
         .hasMessageContaining("waiting for storage node");
     stale.to("b").resume();
     assertThat(stale.takeOver(LOG, 2).start()).isEqualTo(20);
@@ -104,7 +104,7 @@ class ReplacedNodeTest extends StorageFixture {
   void theNewProcessRecoversIfTheOldOneStartsItsBookieOnceMore() throws Exception {
     Node old = cluster.replace("a");
     old.stop();
-    LedgerIds ids = ((OwnFleet) cluster.client().store.fleet()).ids();
+    LedgerIds ids = ((OwnFleet) cluster.client().store.own()).ids();
     long oldOnesRun = ids.beginRun("a", 0).join();
     await(() -> ids.read(true).join().runs().getOrDefault("a", 0L) > oldOnesRun);
 

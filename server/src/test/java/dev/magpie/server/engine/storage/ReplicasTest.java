@@ -58,7 +58,7 @@ class ReplicasTest extends StorageFixture {
     written.append(writeOnTheFirstThree(client), 50);
     LogWriter writer = writeToThree(client, 2);
     long first = segmentsOf(client).get(0).ledger();
-    await(() -> client.store.fleet().bookies().read("c", first, 0, 51).join().size() == 51);
+    await(() -> client.store.own().bookies().read("c", first, 0, 51).join().size() == 51);
     cluster.stop("c");
     cluster.start("c");
     cluster.node("c").awaitRepair();

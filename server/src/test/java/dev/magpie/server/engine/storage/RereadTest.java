@@ -65,10 +65,8 @@ class RereadTest extends StorageFixture {
   @Test
   void theLimitOnCopyingDoesNotHoldThatUp() throws Exception {
     LedgerLogStore store = cluster.client("a").store;
-    Segment closed =
-        new Segment(store.fleet().create(LOG, List.of(), false).join(), 0, List.of("a"));
-    Segment open =
-        new Segment(store.fleet().create(LOG, List.of(), false).join(), MEGABYTES, List.of("b"));
+    Segment closed = new Segment(store.own().create(LOG, false).join(), 0, List.of("a"));
+    Segment open = new Segment(store.own().create(LOG, false).join(), MEGABYTES, List.of("b"));
     store.manifests().update(LOG, old -> old.continuedBy(closed, 1).continuedBy(open, 1)).join();
     FastDisk disk = new FastDisk();
 

@@ -131,7 +131,7 @@ class RestoreTest extends OldMetadataFixture {
   @Test
   void aBookieThatStartsAgainInItsProcessAddsNoRun() throws Exception {
     cluster.start("c");
-    LedgerIds ids = ((OwnFleet) cluster.node("c").store().fleet()).ids();
+    LedgerIds ids = ((OwnFleet) cluster.node("c").store().own()).ids();
     long superseding = ids.beginRun("c", 0).join();
     await(() -> ids.runOf("c") > superseding);
 
@@ -227,7 +227,7 @@ class RestoreTest extends OldMetadataFixture {
     }
     cluster.start(copied.toArray(String[]::new));
     try (Client client = cluster.client()) {
-      ((OwnFleet) client.store.fleet()).ids().restore(List.of(), 1L << 53).join();
+      ((OwnFleet) client.store.own()).ids().restore(List.of(), 1L << 53).join();
       new Written(LOG, 100).append(writeToThree(client, 2), 1);
     }
     awaitMarks(copied.toArray(String[]::new));

@@ -266,10 +266,10 @@ class ResumedWriterTest extends OldMetadataFixture {
   void itAddsNothingToASegmentThatItHasClosedSinceTheSnapshot() throws Exception {
     LogWriter writer = writeTen(cluster.client());
     LedgerLogStore forgotten = cluster.client().store;
-    long ledger = forgotten.fleet().create(LOG, List.of(ALL), true).join();
+    long ledger = forgotten.own().create(LOG, true).join();
     Segment next = new Segment(ledger, 10, List.of(ALL));
     Manifest rolled = forgotten.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();
-    forgotten.fleet().deliverTail(LOG, rolled).join();
+    forgotten.own().deliverTail(LOG, rolled).join();
 
     assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
   }
@@ -317,7 +317,7 @@ class ResumedWriterTest extends OldMetadataFixture {
 
     LedgerEntry next = LedgerEntry.of(ledger, 21, 20, 0, AFTER_THE_RESUME);
     for (String node : ALL) {
-      assertThat(resumed.store.fleet().bookies().append(node, next).join()).isEqualTo(Added.FENCED);
+      assertThat(resumed.store.own().bookies().append(node, next).join()).isEqualTo(Added.FENCED);
     }
     // The writer that remembers goes on, though it never hears what became of the manifest.
     written.append(writer, 10);
@@ -379,7 +379,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client forgotten = cluster.client();
     forgotten.to("a").reset(1);
     Manifest rolled = rollOverAtTen(forgotten.store, "b", "c");
-    forgotten.store.fleet().deliverTail(LOG, rolled).join();
+    forgotten.store.own().deliverTail(LOG, rolled).join();
     cluster.node("c").documents().out = false;
     client.to("b").reset(1);
     client.to("c").reset(cluster.node("c").port);
@@ -476,9 +476,9 @@ class ResumedWriterTest extends OldMetadataFixture {
     cluster.node("c").skipped = Duration.ofMinutes(1);
 
     LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
-    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+    assertThat(client.store.own().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
     await(() -> client.store.health().of("c").refuses(ledger));
-    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+    assertThat(client.store.own().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
   }
 
   @Test
@@ -490,7 +490,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     keepFromTheMetadataForLong("c");
 
     LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
-    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+    assertThat(client.store.own().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
   }
 
   /** Without the voters, the sessions of the other side seem to last for ever. */
@@ -516,7 +516,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     String[] more = {"e", "f", "g", "h", "i", "j"};
     startFourAnd(Crowd.SMALL, more);
     Client client = cluster.client();
-    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    long ledger = client.store.own().create(LOG, false).join();
     cutCOffFromABAnd(more);
     keepFromTheMetadataForLong("c");
     return sendMarker(client.store, ledger, "c");
@@ -536,7 +536,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     cluster.copies(() -> 4, () -> false);
     startFourAnd(0, "e");
     Client client = cluster.client();
-    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    long ledger = client.store.own().create(LOG, false).join();
     cutCOffFromABAnd("e");
     keepFromTheMetadataForLong("c");
 
@@ -553,7 +553,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     cluster.stop(ALL);
     cluster.bystanders = Crowd.SMALL;
     cluster.start("a", "b", "c", "d", "e", "f", "g", "h", "i");
-    long ledger = cluster.client().store.fleet().create(LOG, List.of(ALL), false).join();
+    long ledger = cluster.client().store.own().create(LOG, false).join();
     keepFromTheMetadataForLong("c");
 
     assertThat(sendMarker(cluster.client().store, ledger, "c")).isEqualTo(Added.SYNCED);
@@ -574,7 +574,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     cluster.stop(ALL);
     cluster.start("a", "b", "c", "d");
     Client client = cluster.client();
-    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    long ledger = client.store.own().create(LOG, false).join();
     cluster.stop("a", "d");
     keepFromTheMetadataForLong("c");
 
@@ -651,7 +651,7 @@ class ResumedWriterTest extends OldMetadataFixture {
       throws Exception {
     startFourAnd(bystanders, more);
     Client client = cluster.client("a");
-    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    long ledger = client.store.own().create(LOG, false).join();
     assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.SYNCED);
     client.to("c").reset(1);
     cutCOffFromABAnd(more);
@@ -682,11 +682,11 @@ class ResumedWriterTest extends OldMetadataFixture {
 
   private static Added sendMarker(LedgerLogStore store, long ledger, String node) {
     LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, LOG.length(), LOG.getBytes(UTF_8));
-    return store.fleet().bookies().append(node, marker).join();
+    return store.own().bookies().append(node, marker).join();
   }
 
   private void announceARollOver(LogWriter writer) throws Exception {
-    Bookies bookies = cluster.client().store.fleet().bookies();
+    Bookies bookies = cluster.client().store.own().bookies();
     LedgerEntry announcement = LedgerEntry.announcement(writer.mark().segment());
     for (String node : ALL) {
       assertThat(bookies.append(node, announcement, 1).join()).isEqualTo(Added.SYNCED);
@@ -698,7 +698,7 @@ class ResumedWriterTest extends OldMetadataFixture {
    * marker.
    */
   private static Manifest rollOverAtTen(LedgerLogStore store, String... reached) {
-    long ledger = store.fleet().create(LOG, List.of(ALL), true).join();
+    long ledger = store.own().create(LOG, true).join();
     for (String node : reached) {
       assertThat(sendMarker(store, ledger, node)).isEqualTo(Added.SYNCED);
     }
@@ -732,8 +732,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     for (String node : nodes) {
       for (long id = 11; id < 11 + count; id++) {
         LedgerEntry entry = LedgerEntry.of(ledger, id, id - 1, 0, payload);
-        assertThat(client.store.fleet().bookies().append(node, entry).join())
-            .isEqualTo(Added.SYNCED);
+        assertThat(client.store.own().bookies().append(node, entry).join()).isEqualTo(Added.SYNCED);
       }
     }
   }
@@ -751,7 +750,7 @@ class ResumedWriterTest extends OldMetadataFixture {
   private void assertTheForgottenEntriesAreKept(Client next) throws Exception {
     assertThat(next.takeOver(LOG, 2).start()).isEqualTo(15);
     long ledger = next.manifest(LOG).segments().get(0).ledger();
-    assertThat(next.store.fleet().bookies().read("b", ledger, 11, 12).join())
+    assertThat(next.store.own().bookies().read("b", ledger, 11, 12).join())
         .extracting(LedgerEntry::payload)
         .containsExactly(FORGOTTEN);
   }

@@ -11,6 +11,7 @@ import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.contracts.runtime.Threads;
+import dev.magpie.server.engine.storage.bookie.StorageFolder;
 import dev.magpie.server.engine.storage.bookie.StorageNode;
 import dev.magpie.server.engine.storage.bookie.StorageSettings;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 
@@ -97,19 +99,27 @@ final class StorageBench {
     LogSettings settings = new LogSettings(4, LogSettings.SEGMENT_BYTES, log -> Duration.ofDays(1));
     List<LedgerLogStore> stores = new ArrayList<>();
     for (String id : members.keySet()) {
-      LedgerLogStore store = LedgerLogStore.embedded(id, "bench", directory, documents, settings);
+      LedgerLogStore store =
+          LedgerLogStore.embedded(
+              id,
+              "bench",
+              directory,
+              documents,
+              settings,
+              node -> CompletableFuture.completedFuture(null));
       int port = FIRST_PORT + stores.size();
       StorageNode.start(
           store,
-          new StorageSettings(
-              folder.resolve(id),
-              "127.0.0.1",
-              port,
-              Long.MAX_VALUE,
-              Duration.ofDays(1),
-              engine,
-              Set.of(),
-              System::nanoTime));
+          new StorageFolder(
+              new StorageSettings(
+                  folder.resolve(id),
+                  "127.0.0.1",
+                  port,
+                  Long.MAX_VALUE,
+                  Duration.ofDays(1),
+                  engine,
+                  Set.of(),
+                  System::nanoTime)));
       stores.add(store);
     }
     for (LedgerLogStore store : stores) {

@@ -18,6 +18,7 @@ import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.bookie.Disk;
+import dev.magpie.server.engine.storage.bookie.StorageFolder;
 import dev.magpie.server.engine.storage.bookie.StorageNode;
 import dev.magpie.server.engine.storage.bookie.StorageSettings;
 import dev.magpie.server.engine.storage.manifest.Manifest;
@@ -82,7 +83,9 @@ public final class StorageCluster implements AutoCloseable {
             "api-" + i,
             new Member("api-" + i, "z", null, Set.of(Role.API), "", "", "", Availability.READY));
       }
-      store = LedgerLogStore.embedded(id, ID, this, documents, settings);
+      store =
+          LedgerLogStore.embedded(
+              id, ID, this, documents, settings, node -> CompletableFuture.completedFuture(null));
     }
 
     Link to(String node) {
@@ -170,15 +173,16 @@ public final class StorageCluster implements AutoCloseable {
       storage =
           StorageNode.start(
               client.store,
-              new StorageSettings(
-                  disk,
-                  "127.0.0.1",
-                  port,
-                  maxStoredBytes,
-                  replaceAfter,
-                  StorageEngine.DIRECT,
-                  Set.of(),
-                  () -> nanoTime.getAsLong() + skipped.toNanos()));
+              new StorageFolder(
+                  new StorageSettings(
+                      disk,
+                      "127.0.0.1",
+                      port,
+                      maxStoredBytes,
+                      replaceAfter,
+                      StorageEngine.DIRECT,
+                      Set.of(),
+                      () -> nanoTime.getAsLong() + skipped.toNanos())));
     }
 
     void stop() throws IOException {

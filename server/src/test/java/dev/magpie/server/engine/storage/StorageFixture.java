@@ -60,7 +60,7 @@ abstract class StorageFixture {
       ThreadLoop loop,
       BiPredicate<String, Object[]> picked)
       throws Exception {
-    Fleet fleet = client.store.fleet();
+    Fleet fleet = client.store.own();
     Health health = client.store.health();
     StorageCluster.await(
         () -> fleet.sites().stream().allMatch(site -> health.of(site.node()).isFit()));

@@ -33,7 +33,7 @@ abstract class TenEntriesFixture extends StorageFixture {
     written.append(writer, 10);
     await(() -> own.manifest(LOG).untold().isEmpty());
     own.documents.out = true;
-    Bookies bookies = own.store.fleet().bookies();
+    Bookies bookies = own.store.own().bookies();
     for (String node : nodes) {
       await(() -> bookies.read(node, ledger(), 0, 11).join().size() == 11);
     }
@@ -58,7 +58,7 @@ abstract class TenEntriesFixture extends StorageFixture {
     return cluster
         .node(node)
         .store()
-        .fleet()
+        .own()
         .bookies()
         .read(node, ledger(), id, id + 1)
         .join()
@@ -73,7 +73,7 @@ abstract class TenEntriesFixture extends StorageFixture {
       LedgerEntry entry = entryOn(node, 10);
       for (int i = 0; i < count; i++) {
         entry = entry.next(payload[0] == FORGOTTEN[0] ? entry.id() : 10, payload);
-        assertThat(cluster.node(node).store().fleet().bookies().append(node, entry).join())
+        assertThat(cluster.node(node).store().own().bookies().append(node, entry).join())
             .isEqualTo(Added.SYNCED);
       }
     }

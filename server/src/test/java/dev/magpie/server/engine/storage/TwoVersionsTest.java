@@ -128,7 +128,7 @@ class TwoVersionsTest extends FourCopiesFixture {
   @Test
   void aTakeoverThatComesLateWritesOverNoVersion() throws Exception {
     put(FORGOTTEN, 1, "b");
-    Bookies bookies = cluster.client().store.fleet().bookies();
+    Bookies bookies = cluster.client().store.own().bookies();
     LedgerEntry rival = entryOn("b", 10).next(10, AFTER_THE_RESUME);
 
     assertThat(bookies.offer("b", rival).join()).isEqualTo(Added.FENCED);
@@ -173,7 +173,7 @@ class TwoVersionsTest extends FourCopiesFixture {
 
   private boolean holdsTheForgottenEntries(String node) {
     List<LedgerEntry> held =
-        cluster.node(node).store().fleet().bookies().read(node, ledger(), 11, 16).join();
+        cluster.node(node).store().own().bookies().read(node, ledger(), 11, 16).join();
     return held.size() == 5 && held.stream().allMatch(entry -> entry.payload()[0] == FORGOTTEN[0]);
   }
 }

@@ -29,7 +29,7 @@ class WrongBookieTest extends StorageFixture {
     await(() -> !client.store.health().of("a").isUp());
     // The first try may only find that the old connection is broken.
     for (int i = 0; i < 3; i++) {
-      assertThat(client.store.fleet().bookies().fenceAndRead("a", 99, 0).join().knows())
+      assertThat(client.store.own().bookies().fenceAndRead("a", 99, 0).join().knows())
           .isEqualTo(Knows.NO_ANSWER);
     }
     client.to("a").divert(cluster.node("a").port);
@@ -45,7 +45,7 @@ class WrongBookieTest extends StorageFixture {
     LedgerEntry entry = LedgerEntry.of(open.ledger(), 11, 10, 0, new byte[1]);
     Client other = cluster.client();
     await(() -> other.store.health().of("a").isUp());
-    Bookies bookies = other.store.fleet().bookies();
+    Bookies bookies = other.store.own().bookies();
     other.to("a").reset(cluster.node("b").port);
     // A try may only find that the connection is broken, or that a probe has just hung it up.
     await(

@@ -337,10 +337,6 @@ final class GuardedBookie implements LocalStore {
     return disk.hasRoom();
   }
 
-  boolean isRunning() {
-    return store.failure() == null;
-  }
-
   private boolean hasAnotherVersionOf(ByteBuf entry) throws IOException {
     ByteBuf earlier = readIntact(LedgerEntry.ledgerOf(entry), LedgerEntry.idOf(entry));
     if (earlier == null) {

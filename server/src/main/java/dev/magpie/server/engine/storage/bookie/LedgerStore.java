@@ -129,11 +129,6 @@ final class LedgerStore implements AutoCloseable {
     threads.forEach(Thread::start);
   }
 
-  /** Why it has stopped, or null while it runs. */
-  @Nullable Exception failure() {
-    return failure.get();
-  }
-
   /**
    * Copies the entry and serves it from now on. Never blocks.
    *

@@ -66,12 +66,6 @@ public final class StorageNode implements AutoCloseable {
    *
    * @throws IOException if the directory belongs to another cluster, or is in use
    */
-  public static StorageNode start(LedgerLogStore store, StorageSettings settings)
-      throws IOException {
-    return start(store, new StorageFolder(settings));
-  }
-
-  /** The same for a folder whose replay may have begun. */
   public static StorageNode start(LedgerLogStore store, StorageFolder folder) throws IOException {
     StorageNode node = new StorageNode(store, store.own(), folder);
     node.supervisor.start();

@@ -40,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class BookieConnections implements Bookies {
   /** Comes before each connection. A copy of the cluster must send the real bookies nothing. */
   public interface Gate {
-    Gate OPEN = node -> completedFuture(null);
-
     /** Completes within a second or so. If it fails, the node's bookie seems down. */
     CompletableFuture<?> pass(Member node);
   }

@@ -36,9 +36,7 @@ public interface Fleet extends AutoCloseable {
       int distance) {}
 
   /** Whether half of the voters or more lie in this zone, so that the others have no quorum. */
-  default boolean votersNeed(@Nullable String zone) {
-    return false;
-  }
+  boolean votersNeed(@Nullable String zone);
 
   /**
    * What a bookie says of itself.
@@ -108,19 +106,13 @@ public interface Fleet extends AutoCloseable {
    * Tells whether some nodes may become members of one of a manifest's segments. Ask for it before
    * they are sent anything: by a later view, a node that was drained and removed may seem well.
    */
-  default BiPredicate<Manifest, List<String>> admission() {
-    return (manifest, newcomers) -> true;
-  }
+  BiPredicate<Manifest, List<String>> admission();
 
   /** Whether the bookie would go back in time with this process, if their machine did. */
-  default boolean isOnThisMachine(String node) {
-    return false;
-  }
+  boolean isOnThisMachine(String node);
 
   /** In a cluster too large for all to probe all, the nodes that have a session. */
-  default Optional<Set<String>> presentInCrowd() {
-    return Optional.empty();
-  }
+  Optional<Set<String>> presentInCrowd();
 
   CompletableFuture<Report> probe(String node);
 
@@ -129,51 +121,36 @@ public interface Fleet extends AutoCloseable {
    *
    * @param rollOver it will hold acknowledged entries before a manifest lists it
    */
-  CompletableFuture<Long> create(String log, List<String> members, boolean rollOver);
+  CompletableFuture<Long> create(String log, boolean rollOver);
 
   /** Fails while the bookies dispute the metadata. Ask after reading the manifest. */
-  default CompletableFuture<Void> checkMetadata() {
-    return CompletableFuture.completedFuture(null);
-  }
+  CompletableFuture<Void> checkMetadata();
 
   /**
-   * Stops the segment's writer, and gives an index at which the segment may be closed: all below it
-   * is durable, and the writer will never be told that of an entry from it on.
+   * Stops the open segment's writer, and gives an index at which the segment may be closed: all
+   * below it is durable, and the writer will never be told that of an entry from it on. Fails if
+   * the bookies know of later segments.
    */
-  CompletableFuture<End> recover(Segment open, Attempt attempt);
-
-  /** The same for a takeover, which fails if the bookies know of later segments. */
-  default CompletableFuture<End> recover(
-      String log, Manifest manifest, Manifests manifests, Health health, Attempt attempt) {
-    Segment open = manifest.open();
-    return open == null ? CompletableFuture.completedFuture(End.at(0)) : recover(open, attempt);
-  }
+  CompletableFuture<End> recover(
+      String log, Manifest manifest, Manifests manifests, Health health, Attempt attempt);
 
   /**
    * Completes once the open segment's members durably know that it is listed, and the nodes that
    * the manifest has yet to tell. It never fails, and may be cancelled.
    */
-  default CompletableFuture<Void> deliverTail(String log, Manifest manifest) {
-    return CompletableFuture.completedFuture(null);
-  }
+  CompletableFuture<Void> deliverTail(String log, Manifest manifest);
 
   /** The nodes to which a takeover turns if the metadata has no segment of its log. */
-  default List<String> firstToAsk() {
-    return List.of();
-  }
+  List<String> firstToAsk();
 
   /** Whether the bookies take {@link LedgerEntry#announcement announcements} of roll-overs. */
-  default boolean takesAnnouncements() {
-    return false;
-  }
+  boolean takesAnnouncements();
 
   /** By member, how many of the writer's appends it has recorded in the metadata as synced. */
-  default CompletableFuture<Map<String, Long>> recordedProgress(Segment open) {
-    return CompletableFuture.completedFuture(Map.of());
-  }
+  CompletableFuture<Map<String, Long>> recordedProgress(Segment open);
 
   /** Tells it how far a writer has called its log durable. */
-  default void hear(DurableMark mark) {}
+  void hear(DurableMark mark);
 
   @Override
   void close();

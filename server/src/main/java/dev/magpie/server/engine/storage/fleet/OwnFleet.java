@@ -215,7 +215,7 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<Long> create(String log, List<String> members, boolean rollOver) {
+  public CompletableFuture<Long> create(String log, boolean rollOver) {
     return ids.next(log, rollOver);
   }
 
@@ -225,7 +225,7 @@ public final class OwnFleet implements Fleet {
     return heeded == null ? completedFuture(null) : heeded.checkUndisputed();
   }
 
-  @Override
+  /** By the members alone, whatever the tails say. */
   public CompletableFuture<End> recover(Segment open, Attempt attempt) {
     return recover(open, attempt, (node, knows) -> completedFuture(knows));
   }
@@ -233,10 +233,10 @@ public final class OwnFleet implements Fleet {
   @Override
   public CompletableFuture<End> recover(
       String log, Manifest manifest, Manifests manifests, Health health, Attempt attempt) {
-    if (witnesses == null) {
-      return Fleet.super.recover(log, manifest, manifests, health, attempt);
-    }
     Segment open = manifest.open();
+    if (witnesses == null) {
+      return open == null ? completedFuture(End.at(0)) : recover(open, attempt);
+    }
     TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
     CompletableFuture<End> recovered =
         open == null

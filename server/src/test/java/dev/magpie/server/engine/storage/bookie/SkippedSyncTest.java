@@ -74,9 +74,7 @@ class SkippedSyncTest {
         bookie.add(LEDGER, 0, SIZE).join();
         awaitNextOrder(orders);
         bookie.add(LEDGER, 1, SIZE, synced -> {});
-        while (bookie.run.bookie().isRunning()) {
-          Thread.sleep(2);
-        }
+        awaitStop(bookie.run);
       }
       awaitNextOrder(orders);
       try {
@@ -91,5 +89,16 @@ class SkippedSyncTest {
   private static void awaitNextOrder(BufferedReader orders) throws IOException {
     System.out.println(FailingWritesTest.DONE + List.of());
     orders.readLine();
+  }
+
+  private static void awaitStop(BookieRun run) throws InterruptedException {
+    try {
+      while (true) {
+        run.checkRunning();
+        Thread.sleep(2);
+      }
+    } catch (IOException stopped) {
+      // Its store has failed.
+    }
   }
 }
