@@ -64,9 +64,11 @@ public final class Labels implements Comparable<Labels> {
     if (others.isEmpty()) {
       return this;
     }
-    SortedMap<String, String> all = new TreeMap<>(asMap());
+    String[] joined = Arrays.copyOf(texts, 2 * MAX_COUNT);
+    int end = texts.length;
     List<Map.Entry<String, ?>> added = new ArrayList<>(others.entrySet());
-    added.sort(Comparator.comparing(label -> String.valueOf(label.getKey())));
+    added.sort((one, other) -> String.valueOf(one.getKey()).compareTo(String.valueOf(other.getKey())));
+    int at = 0;
     for (Map.Entry<String, ?> label : added) {
       String key = label.getKey();
       Object value = label.getValue();
@@ -76,19 +78,23 @@ public final class Labels implements Comparable<Labels> {
         ignored.accept(fault(key, "must have a key of the form " + KEY_FORM));
       } else if (!Names.isValid(text)) {
         ignored.accept(fault(key, Names.RULE + ", or a number"));
-      } else if (all.size() == MAX_COUNT && !all.containsKey(key)) {
-        ignored.accept(tooMany(key));
       } else {
-        all.put(key, text);
+        while (at < end && joined[at].compareTo(key) < 0) {
+          at += 2;
+        }
+        if (at < end && joined[at].equals(key)) {
+          joined[at + 1] = text;
+        } else if (end == joined.length) {
+          ignored.accept(tooMany(key));
+        } else {
+          System.arraycopy(joined, at, joined, at + 2, end - at);
+          joined[at] = key;
+          joined[at + 1] = text;
+          end += 2;
+        }
       }
     }
-    String[] joined = new String[2 * all.size()];
-    int at = 0;
-    for (Map.Entry<String, String> label : all.entrySet()) {
-      joined[at++] = label.getKey();
-      joined[at++] = label.getValue();
-    }
-    return at == 0 ? NONE : new Labels(joined);
+    return end == 0 ? NONE : new Labels(Arrays.copyOf(joined, end));
   }
 
   public static Refusal tooMany(String key) {

@@ -99,7 +99,7 @@ final class ProtobufDecoder implements Decoder {
       return false;
     }
     for (byte[] key : keys) {
-      if (Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
+      if (key.length == keyLength && Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
         return false;
       }
     }
