@@ -97,7 +97,7 @@ final class LabelCache {
 
   /** The first of a pair. */
   private static int slotOf(Object given) {
-    return (given.hashCode() * 0x9E3779B9 >>> 16) & (SLOTS - 2);
+    return ((given.hashCode() * 0x9E3779B9) >>> 16) & (SLOTS - 2);
   }
 
   @SuppressWarnings("ReferenceEquality") // A handle is the same object every time.

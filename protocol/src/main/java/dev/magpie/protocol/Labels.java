@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -67,7 +66,8 @@ public final class Labels implements Comparable<Labels> {
     String[] joined = Arrays.copyOf(texts, 2 * MAX_COUNT);
     int end = texts.length;
     List<Map.Entry<String, ?>> added = new ArrayList<>(others.entrySet());
-    added.sort((one, other) -> String.valueOf(one.getKey()).compareTo(String.valueOf(other.getKey())));
+    added.sort(
+        (one, other) -> String.valueOf(one.getKey()).compareTo(String.valueOf(other.getKey())));
     int at = 0;
     for (Map.Entry<String, ?> label : added) {
       String key = label.getKey();

@@ -1,8 +1,7 @@
 package dev.magpie.bridge;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Receipt;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,14 +18,8 @@ final class IgnoredLabels {
   private IgnoredLabels() {}
 
   void noteReceipt(String source, byte[] json) {
-    for (Receipt.Ignored one : Json.read(json, Answer.class).ignored()) {
-      note(source, one.detail());
-    }
-  }
-
-  private record Answer(List<Receipt.Ignored> ignored) {
-    Answer {
-      ignored = ignored == null ? List.of() : ignored;
+    for (JsonNode one : Json.read(json, JsonNode.class).path("ignored")) {
+      note(source, one.path("detail").asText());
     }
   }
 

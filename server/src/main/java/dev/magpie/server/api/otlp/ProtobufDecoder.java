@@ -99,7 +99,8 @@ final class ProtobufDecoder implements Decoder {
       return false;
     }
     for (byte[] key : keys) {
-      if (key.length == keyLength && Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
+      if (key.length == keyLength
+          && Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
         return false;
       }
     }
