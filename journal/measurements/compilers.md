@@ -56,3 +56,28 @@ The cluster then saves only 4 to 14 million events a second, of a backlog of abo
 - From second 2 to 6, when a node can only refuse its clients, the port takes 1.6 cores. It could hold their greetings.
 - A client shuns a node that has failed it for ever longer, and ignores hints that name it. That probably explains the forwarding.
 - Storage could put off the check of its old copies until results have caught up.
+
+## A second look, in 0.6
+
+The compilers took 0.35 of 2.9 cores from 50 to 80 s after the load began. **Again no option was kept.** Four nodes of one core each took 3 M events a second, each with its own options, in two runs.
+Their roles differ, so small differences mean nothing.
+
+By the size of the code, 89% of what C2 compiles then is compiled for the first time, and only 11% again. It is about 250 methods on each node, mostly such as run once for an entry or a tick, and so reach their threshold late.
+Storage has 18%, Jackson and the network between nodes 8% each, entries 7%, and failover 6%. Nothing that is inlined stands out either, except the forced inlining of method handles.
+
+Thousandths of a core for one node:
+
+| Options | C2: 0–50 s | 50–80 | 80–120 | from 120 | Groups, sockets, log and storage, from 120 s |
+|---|--:|--:|--:|--:|--:|
+| First run: none | 191 | 81 | 44 | 41 | 186 |
+| Large methods inlined only in loops (`InlineFrequencyCount`) | 121 | 34 | 23 | 16 | 208 |
+| `MaxNodeLimit=2500` outside the events' path, so that large methods fall back to C1 | 142 | 45 | 25 | 24 | 201 |
+| No C2 for the engine, failover, closing, entries, state, owner and their libraries | 146 | 18 | 13 | 16 | 198 |
+| Second run: none | 238 | 67 | 57 | 26 | 188 |
+| No C2 for the control code, ZooKeeper, Jackson's binding, streams and a few large callers | 207 | 52 | 77 | 22 | 181 |
+| The same, with a fifth of the thresholds for our own of those, so that they stop profiling sooner | 221 | 42 | 53 | 27 | 185 |
+| The same, and storage, the network, entries and Netty's pools too | 195 | 34 | 29 | 27 | 196 |
+
+What halves C2 saves a node 4 to 7 CPU-seconds once, and costs it 0.008 to 0.022 cores from then on. That is a gain for a benchmark of 80 s, and a loss within about ten minutes.
+The narrow directive cost nothing that showed, and saved about a second and a half. It needs a file of method names, and the JVM announces it on standard output, among a container's JSON logs.
+Takeovers and closes were not timed with any of these.

@@ -1,6 +1,6 @@
 # Counting a coded batch: pinned lists and blind cells, but no gate
 
-Status: in force. Listed merchants are counted in an array, and most latencies in fine cells. Every other name goes to its shard's table.
+Status: in force. Listed merchants are counted in an array, and most latencies in fine cells. Every other name goes to its shard's table. [Later steps](event-cost.md) made it a little cheaper.
 
 ## The problem
 

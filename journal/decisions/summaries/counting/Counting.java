@@ -50,8 +50,8 @@ public class Counting {
     Map<String, Integer> counts = new HashMap<>();
     Traffic.Generator earlier = traffic.generator(99);
     long events = rate * 10 / 16;
-    for (int i = 0; i < Math.min(events, 4_000_000); i++) counts.merge(earlier.next().merchant(), 1, Integer::sum);
-    return counts.entrySet().stream().filter(e -> e.getValue() > 1).sorted((a, b) -> b.getValue() - a.getValue())
+    for (int i = 0; i < Math.min(events, Integer.getInteger("sample", 4_000_000)); i++) counts.merge(earlier.next().merchant(), 1, Integer::sum);
+    return counts.entrySet().stream().filter(e -> e.getValue() >= Integer.getInteger("least", 2)).sorted((a, b) -> b.getValue() - a.getValue())
         .limit(Math.min(Integer.getInteger("list", 16_383), events / 100)).map(Map.Entry::getKey).toList();
   }
 
