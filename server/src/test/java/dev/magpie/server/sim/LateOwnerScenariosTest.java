@@ -7,6 +7,8 @@ import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
@@ -79,10 +81,11 @@ class LateOwnerScenariosTest {
     Host slow = world.ownerOf(Context.groupLog(0));
     slow.groupBytesPerMs /= 4;
     assertOnTime(world, 1);
-    int read = slow.entriesRead.size();
+    Multiset<String> ofGroups = Multisets.filter(slow.entriesRead, log -> log.startsWith("group"));
+    int read = ofGroups.size();
     // Not into the close, when the publisher may ask it for another's part.
     world.scheduler.runFor(WINDOW_MS / 2 - 10);
-    assertThat(slow.entriesRead.size()).isEqualTo(read);
+    assertThat(ofGroups.size()).isEqualTo(read);
   }
 
   @RepeatedTest(1)

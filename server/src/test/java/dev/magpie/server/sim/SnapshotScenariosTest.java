@@ -23,9 +23,11 @@ class SnapshotScenariosTest {
   private static final long WINDOW_MS = 10_000;
   private static final String GROUP = Context.groupLog(1);
 
-  /** From before the first snapshot is asked for until the last has been followed to the end. */
+  /** Around the snapshots, and while they are held. */
   static IntStream millisecondsBeforeTheEnd() {
-    return IntStream.iterate(1400, ms -> ms > 0, ms -> ms - 70);
+    return IntStream.concat(
+        IntStream.iterate(4150, ms -> ms > 1400, ms -> ms - 190),
+        IntStream.iterate(1400, ms -> ms > 0, ms -> ms - 70));
   }
 
   @ParameterizedTest
@@ -47,10 +49,13 @@ class SnapshotScenariosTest {
     runUntilIntoWindow(world, 200);
     int read = standby.entriesRead.count(GROUP);
 
-    runUntilIntoWindow(world, WINDOW_MS - 1300);
+    runUntilIntoWindow(world, WINDOW_MS - 4100);
     assertThat(standby.entriesRead.count(GROUP)).isEqualTo(read);
+    runUntilIntoWindow(world, WINDOW_MS - 1000);
+    int warming = standby.entriesRead.count(GROUP) - read;
+    assertThat(warming).isBetween(1, entriesWithin(500));
     runUntilIntoWindow(world, WINDOW_MS - 10);
-    assertThat(standby.entriesRead.count(GROUP) - read).isBetween(1, entriesWithin(1300));
+    assertThat(standby.entriesRead.count(GROUP) - read).isEqualTo(warming);
   }
 
   @Test

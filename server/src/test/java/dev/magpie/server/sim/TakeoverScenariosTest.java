@@ -4,6 +4,7 @@ import static dev.magpie.server.sim.FailoverScenariosTest.runUntilIntoWindow;
 import static dev.magpie.server.sim.FailoverScenariosTest.standby;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
@@ -32,17 +33,24 @@ class TakeoverScenariosTest {
   @RepeatedTest(SEEDS)
   void anHeirReadsOnlyTheLastMomentsOfTheLog() {
     Host heir = standby(world, GROUP, 0);
-    runUntilIntoWindow(world, WINDOW_MS - 1000);
-    int beforeTheLastSecond = heir.entriesRead.count(GROUP);
+    runUntilIntoWindow(world, WINDOW_MS - 4000);
+    long beforeTheSnapshot = endOfLog();
     runUntilIntoWindow(world, WINDOW_MS - 10);
     int read = heir.entriesRead.count(GROUP);
+    long logged = endOfLog() - beforeTheSnapshot;
 
     world.ownerOf(GROUP).crash();
     assertCompleteFor(world, 2000, GOAL_MS);
 
     assertThat(world.ownerOf(GROUP)).isEqualTo(heir);
-    assertThat(heir.entriesRead.count(GROUP) - read)
-        .isLessThanOrEqualTo(read - beforeTheLastSecond);
+    assertThat(heir.entriesRead.count(GROUP) - read).isLessThanOrEqualTo((int) logged);
+  }
+
+  private long endOfLog() {
+    return requireNonNull(requireNonNull(world.ownerOf(GROUP).core()).failover()).states().stream()
+        .filter(state -> state.log().equals(GROUP))
+        .mapToLong(state -> requireNonNull(state.mark()).end())
+        .sum();
   }
 
   @RepeatedTest(SEEDS)

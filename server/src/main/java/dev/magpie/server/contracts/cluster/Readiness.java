@@ -13,6 +13,6 @@ public enum Readiness {
   // window, which at a high rate delays its result by a second or more. Choose it where the network
   // matters more than that. See journal/decisions/failover/snapshots.md.
   EARLY,
-  /** Also in the last tenth of each window, from a snapshot of the owner's state. */
+  /** Likewise, but near a window's end from a snapshot of the owner's state, which it holds. */
   FOLLOW
 }

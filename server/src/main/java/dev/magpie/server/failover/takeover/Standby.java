@@ -34,10 +34,10 @@ final class Standby {
     CLAIMING
   }
 
-  // For which share of a window a log is followed. That differs, so that snapshots come in turn.
-  private static final double LEAST_LEAD = 0.07;
-  private static final double LEAD_STEP = 0.01;
-  private static final int LEADS = 6;
+  // For which share of a window it holds a snapshot. That differs, so that they come in turn.
+  private static final double LEAST_LEAD = 0.2;
+  private static final double LEAD_STEP = 0.02;
+  private static final int LEADS = 11;
 
   private final Context context;
   private final Loop loop;
@@ -204,8 +204,8 @@ final class Standby {
   }
 
   /**
-   * Only a failure near a window's end leaves no time for a replay. Following must not compete with
-   * a result, so it rests while one is due.
+   * Only a failure near a window's end leaves no time to replay all of it. The snapshot comes well
+   * before, when a node has more room. The rest is replayed while this waits out a silence.
    */
   private boolean follows() {
     double progress = duties.nextWindowProgress();

@@ -47,9 +47,10 @@ public final class Follower {
   // Only one replay runs at a time.
   private long largestEntryBytes;
 
-  // The last request for a snapshot, and the window in which it was made.
+  // The last request for a snapshot, the latest result at that time, and the answer's mark.
   private CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
-  private long askedWindow = Long.MIN_VALUE;
+  private long askedAfter = Long.MIN_VALUE;
+  private @Nullable DurableMark loadedMark;
 
   // Whether a snapshot waits for the running replay to stop.
   private volatile boolean overtaken;
@@ -77,35 +78,42 @@ public final class Follower {
   }
 
   /**
-   * Goes on with a replay that is under way. Otherwise it asks the owner for a snapshot to begin
-   * with, once in a window, and completes when that is loaded or not to be had.
+   * Begins afresh with a snapshot from the owner, once for each result, and completes when that is
+   * loaded or not to be had. The next call replays a few entries, which keeps that code warm.
    */
   public synchronized CompletableFuture<?> follow(DurableMark mark) {
-    DurableMark before = followed;
-    if (before != null && before.writer() == mark.writer() && !last.isCompletedExceptionally()) {
-      return catchUp(mark);
-    }
+    long latest = published.getAsLong();
     // Until a publisher is heard, only the log has the limits for slow events.
-    if (askedWindow != context.currentWindow()
+    if (latest > askedAfter
+        && latest >= context.firstWindow()
         && context.format() > Version.PREVIOUS_FORMAT
-        && published.getAsLong() >= context.firstWindow()) {
-      askedWindow = context.currentWindow();
+        && last.isDone()) {
+      askedAfter = latest;
+      followed = null;
+      last = CompletableFuture.completedFuture(null);
+      lease.resize(partBytes);
       asked =
           context
               .askOwner(Context.groupLog(group), new Snapshot.Query(group), Snapshot.TIMEOUT_MS)
-              .thenCompose(snapshot -> beginWith(snapshot, before))
+              .thenCompose(this::beginWith)
               .handle((loaded, failure) -> null);
+    } else if (followed != null
+        && followed.equals(loadedMark)
+        && mark.writer() == followed.writer()
+        && mark.end() > followed.end() + 1
+        && !last.isCompletedExceptionally()) {
+      return catchUp(mark);
     }
     return asked;
   }
 
   /** A replay that has begun since it was asked for gives way to it, unless that is done. */
-  private synchronized CompletableFuture<?> beginWith(
-      Snapshot snapshot, @Nullable DurableMark before) {
+  private synchronized CompletableFuture<?> beginWith(Snapshot snapshot) {
     boolean overtakes =
         !last.isDone() && followed != null && followed.writer() == snapshot.mark().writer();
-    if (term == null && (overtakes || (last.isDone() && Objects.equals(followed, before)))) {
+    if (term == null && (overtakes || followed == null)) {
       followed = snapshot.mark();
+      loadedMark = followed;
       overtaken = overtakes;
       last =
           leased(

@@ -116,7 +116,8 @@ class StandbyTest {
 
   @Test
   void itFollowsOnlyNearAWindowsEndAndRestsWhileAResultIsDue() {
-    assertThat(DoubleStream.of(0.1, 0.1, 0.8, 0.94, 0.99, 1.1, 0.1, 0.94).mapToObj(this::followsAt))
+    assertThat(
+            DoubleStream.of(0.1, 0.1, 0.59, 0.81, 0.99, 1.1, 0.1, 0.94).mapToObj(this::followsAt))
         .containsExactly(false, false, false, true, true, false, false, true);
   }
 
