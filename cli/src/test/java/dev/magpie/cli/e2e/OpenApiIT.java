@@ -110,6 +110,8 @@ class OpenApiIT {
     caller.until(404, "DELETE", "/v1/slos/gone");
     caller.call(200, "PUT", "/v1/views/a", "{\"name\":\"a\",\"by\":[\"status\"]}");
     caller.call(400, "PUT", "/v1/views/a", "{\"name\":\"a\",\"by\":[\"Status\"]}");
+    String certain = "{'name':'a','objective':{'under_us':6,'target':1,'period_ms':60000}}";
+    caller.call(400, "PUT", "/v1/views/a", certain.replace('\'', '"'));
     caller.call(200, "GET", "/v1/views");
     caller.call(200, "DELETE", "/v1/views/a");
     caller.call(404, "DELETE", "/v1/views/a");
