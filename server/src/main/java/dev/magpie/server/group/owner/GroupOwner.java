@@ -454,8 +454,7 @@ final class GroupOwner {
     private void tick() {
       sealer.stamp();
       parts.dropThrough(published.getAsLong());
-      // Views are fetched right after their result, unless the publisher has fallen behind.
-      state.views().forgetThrough(published.getAsLong() - 2);
+      state.views().notePublished(published.getAsLong());
       lookups.trimCache();
       admission.settle();
       long waitMs = sealer.look(refusedSample);

@@ -24,6 +24,8 @@ public final class GroupViews {
   /** A sealed window's recorder if there is one, and the end of a log that holds its events. */
   public record Released(Optional<ViewRecorder> recorded, long end) {}
 
+  private static final long KEPT_MS = 10_000;
+
   private final Layout layout;
   private final NavigableMap<Long, ViewRecorder> recorders = new TreeMap<>();
   private Supplier<List<View>> wanted = List::of;
@@ -92,7 +94,12 @@ public final class GroupViews {
     return Optional.ofNullable(recorder).filter(found -> found.hasAll(views));
   }
 
-  public void forgetThrough(long window) {
+  /** Views are fetched right after their result, unless the publisher has fallen behind. */
+  public void notePublished(long window) {
+    forgetThrough(window - 1 - KEPT_MS / layout.windowMs());
+  }
+
+  private void forgetThrough(long window) {
     wholeFrom = Math.max(wholeFrom, window + 1);
     recorders.headMap(wholeFrom).clear();
   }
