@@ -61,6 +61,8 @@ public final class ViewArchive {
   private final RestoredPast past;
   private final BiFunction<Long, Long, WindowRuns> spans;
   private final Throttle readers;
+  private volatile long askedMs = Long.MIN_VALUE;
+  private volatile boolean isBehind;
   // The publisher's latest word, and on the publisher its own.
   private volatile Optional<Stored> heard = Optional.empty();
   volatile Supplier<Optional<Stored>> own = Optional::empty;
@@ -100,11 +102,26 @@ public final class ViewArchive {
         .thenApply(first -> spans.apply(from, to))
         .thenCompose(
             span ->
-                awaitStored(span.keptEnd())
-                    .exceptionallyCompose(
-                        late ->
-                            heard.isPresent() ? completedFuture(heard.get()) : failedFuture(late))
+                storedSoFar(span.keptEnd())
                     .thenCompose(stored -> readers.run(() -> fold(span, stored, wanted))));
+  }
+
+  /** The points of a series come one by one, and must not each ask or wait. */
+  private CompletableFuture<Stored> storedSoFar(long below) {
+    Optional<Stored> known = heard;
+    if (known.isPresent()
+        && archive.loop().nowMs() < askedMs + Archive.PATIENCE_MS
+        && (known.get().windowsBelow() >= below || isBehind)) {
+      return completedFuture(known.get());
+    }
+    return awaitStored(below)
+        .whenComplete(
+            (stored, failure) -> {
+              isBehind = failure != null;
+              askedMs = archive.loop().nowMs();
+            })
+        .exceptionallyCompose(
+            late -> heard.isPresent() ? completedFuture(heard.get()) : failedFuture(late));
   }
 
   /** For a backup, which must not keep a gap that is about to be filled. */
