@@ -1,6 +1,6 @@
 # Views: one summary for labels, amounts and objectives
 
-Status: in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. The server does not use it yet.
+Status: in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. [Another entry](../history/views-in-the-server.md) says how the server uses it.
 
 ## The problem
 
@@ -99,7 +99,7 @@ Twenty-one planted bugs each failed a test, and every test class caught some. No
 
 ## A plan for the server
 
-None of this is built, and the lines are estimates.
+This was the plan, with estimated lines. [What was built](../history/views-in-the-server.md) departs from it in logging, rolling up and backups.
 
 | Step | How | Lines |
 |---|---|--:|
