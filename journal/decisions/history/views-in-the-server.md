@@ -45,7 +45,7 @@ Windows are folded in order, one at a time, so their log has a fixed index for e
 The plan made `Archive`, `PeriodFold` and `HistoryWriter` take the kind of summary. But most of their code handles lost entries, revisions and stand-ins for gaps, and a view needs none of that: it lists what it has. So `ViewArchive` shares the grid of blocks and periods,
 the writers of logs and chunks, and the rule of what is kept, and has its own short walk. An hour waits for its windows, and windows are trimmed only once their hour is stored. Unlike the main history, a stored hour is not read back or revised.
 
-**The work took about 1,400 lines of the server, where 700 were the aim.** A generic archive might have saved 150 of them; that is a guess.
+**The work took about 1,500 lines of the server, where 700 were the aim.** A generic archive might have saved 150 of them; that is a guess.
 
 ## Backups
 
