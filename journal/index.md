@@ -55,10 +55,12 @@
 - [A restore takes summaries that were made with other shards](decisions/history/restore-with-other-shards.md): in force.
 - [What the retention counts](decisions/history/retention.md): in force. Time served since a window was sealed and published, as stamped in the log.
 - [Rollups](decisions/history/rollup.md): partly overturned. Keep each window's root, and fold aligned blocks of 8. Later: Late events can change a range.
+- [Views in the server: asked for after the result, and never logged](decisions/history/views-in-the-server.md): in force. The publisher's question names the views, an owner's recorder is only a cache, and nothing happens before the first label.
 
 ## decisions/ingest
 
 - [Clients aim at every other flush](decisions/ingest/aiming-at-the-beat.md): in force. The Java client sends 15 ms ahead of a beat of 100 ms, and groups leave out the flush between. Its first version saved 6 to 12% of the CPU and 13% of the packets while nodes had room, and little on full ones.
+- [A node asks for longer intervals while it still has room](decisions/ingest/asking-in-time.md): in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Not yet run on real machines.
 - [One beat, fewer threads, and a rehearsal](decisions/ingest/beat-and-warm-up.md): partly overturned. One beat for the cluster, and a rehearsal at the start. Later: Large clusters beat more slowly, and real events end the rehearsal.
 - [Entries by columns](decisions/ingest/columns.md): partly overturned. An entry holds its events by field, and each merchant once. Later: Older data is now refused, and the columns are planes of bytes.
 - [What a batch costs, on both sides of the socket](decisions/ingest/cost-of-a-batch.md): in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. Later: the client does aim at the beat.
@@ -72,8 +74,7 @@
 - [The key, and how many shards share a log](decisions/ingest/key-and-groups.md): partly overturned. The merchant salted by the source; 16 shards to a log. Later: A log for each node is hardly cheaper.
 - [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
-- [A port that falls behind asks for fewer batches](decisions/ingest/longer-intervals.md): in force. Each thread of the port doubles the interval up to 4 s while it is behind and has over 2,000 connections. One core then carries 16,000 sources. Four nodes on two cores with 20,000 still collapse.
-- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes.
+- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes. Later: a short list needs less gain.
 - [The budgets of a node](decisions/ingest/memory-budgets.md): in force. Most have a budget. The sum fits a small node since readers borrow from the groups.
 - [The server's cost for each event](decisions/ingest/one-pass.md): partly overturned. Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. Later: Entries now share a dictionary.
 - [When processors run short](decisions/ingest/overload.md): partly overturned. Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. Later: Overload no longer moves logs.
@@ -150,15 +151,16 @@
 ## decisions/summaries
 
 - [The counter table](decisions/summaries/counter-table.md): in force. Space-Saving with 6,144 entries, and small floor cells that absorb floods.
+- [What an event costs its owner and its client](decisions/summaries/event-cost.md): in force. A batch is decoded once, and the client's cache misses overlap. Counting itself gained only 4%, and there is still no gate.
 - [One latency recorder for a group, filled from cells](decisions/summaries/gk-from-cells.md): in force. One recorder for a group and region, whose steps come from fine cells. Later: Most values are now only counted in cells.
 - [GK with the histogram, or the histogram alone](decisions/summaries/gk-or-histogram.md): in force. Yes; the histogram alone is a setting.
 - [The latency summary](decisions/summaries/latency-summary.md): in force. None alone: GK and a histogram, intersected.
-- [Counting a coded batch: pinned lists and blind cells, but no gate](decisions/summaries/pinned-and-blind.md): in force. Listed merchants are counted in an array, and most latencies in fine cells. Every other name goes to its shard's table.
+- [Counting a coded batch: pinned lists and blind cells, but no gate](decisions/summaries/pinned-and-blind.md): in force. Listed merchants are counted in an array, and most latencies in fine cells. Every other name goes to its shard's table. Later steps made it a little cheaper.
 - [A second round of folding](decisions/summaries/second-round.md): partly overturned. Ask the shards again: first for bounds without names, then for a few names. Later: It must now end sooner, and also runs if a count is 1% wide.
 - [Which tree for which summary](decisions/summaries/shape-policy.md): partly overturned. `kary:16` for counts, a chain for latency. Later: A cluster gains far less from it.
 - [Spread 1, 16 or 256](decisions/summaries/spread.md): in force. 16: as cheap as 256, and tighter.
 - [A tree for each summary, on a running cluster](decisions/summaries/trees-on-a-cluster.md): in force. Little. Flat is as good, and the policy stays for its bound on memory.
-- [Views: one summary for labels, amounts and objectives](decisions/summaries/views.md): in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. The server does not use it yet.
+- [Views: one summary for labels, amounts and objectives](decisions/summaries/views.md): in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. Another entry says how the server uses it.
 
 ## decisions/testing
 
@@ -205,6 +207,7 @@
 
 - [One rule for `cut_short`](superseded/cut-short-by-one-rule.md): superseded. When its senders owe over 1%. Silence counts as a sender's end only if every node affirms that it was open. The mark now follows from recorded facts.
 - [Windows that were cut short](superseded/cut-short.md): superseded. Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. Later: One rule has replaced its accounts.
+- [A port that falls behind asks for fewer batches](superseded/longer-intervals.md): superseded. A signal that comes in time replaced it. Each thread of the port doubled the interval while it was behind. One core then carried 16,000 sources.
 - [Knowing a retried OpenTelemetry export](superseded/otlp-retries.md): superseded. By 80 bits of its hash, for six minutes. Overturned: each span is known by itself.
 - [Dropping a span only on proof](superseded/pairing-by-proof.md): superseded. Only if ids and times both say so. Any other counts, with a doubt that the bounds allow for. Overturns the pairing by time. Each span is now judged alone.
 - [Sharing a group's sessions](superseded/session-quota.md): superseded. Not under one name: a source may hold a tenth of what is free. Later: Now a third, in bytes, and tokens have shares too.
