@@ -154,7 +154,7 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
           Thread.sleep(POLL_MS);
           queue.drainTo(drained);
           for (Saved saved : drained) {
-            count(saved.batch.decode(), saved.receipt);
+            count(saved.batch.decodeBare(), saved.receipt);
             open.remove(saved.batch);
           }
           drained.clear();

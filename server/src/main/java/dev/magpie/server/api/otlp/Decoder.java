@@ -34,9 +34,9 @@ interface Decoder {
 
   /**
    * Skips the attribute at which it stands, if it can tell at a glance that its key is none of
-   * these, which are in UTF-8. Most of an export is such attributes.
+   * these, which are in UTF-8, for each length below 128. Most of an export is such attributes.
    */
-  default boolean skipsAttributeOtherThan(byte[][] keys) throws IOException {
+  default boolean skipsAttributeOtherThan(byte[][][] keysByLength) throws IOException {
     return false;
   }
 

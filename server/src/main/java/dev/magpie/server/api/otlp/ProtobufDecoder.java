@@ -88,7 +88,7 @@ final class ProtobufDecoder implements Decoder {
 
   /** A short one begins with its length, the key's tag and the key's length, in a byte each. */
   @Override
-  public boolean skipsAttributeOtherThan(byte[][] keys) throws IOException {
+  public boolean skipsAttributeOtherThan(byte[][][] keysByLength) throws IOException {
     int from = in.getTotalBytesRead() + 3;
     if (from > body.length || body[from - 2] != Field.KEY.tag) {
       return false;
@@ -98,9 +98,8 @@ final class ProtobufDecoder implements Decoder {
     if (keyLength <= 0 || keyLength + 2 > length || from + keyLength > body.length) {
       return false;
     }
-    for (byte[] key : keys) {
-      if (key.length == keyLength
-          && Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
+    for (byte[] key : keysByLength[keyLength]) {
+      if (Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
         return false;
       }
     }

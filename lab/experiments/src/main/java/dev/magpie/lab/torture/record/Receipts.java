@@ -53,12 +53,12 @@ public final class Receipts implements BatchListener {
   @Override
   public void settled(SentBatch batch, Outcome outcome) {
     if (outcome instanceof Outcome.Saved saved) {
-      acknowledged(batch.decode(), saved.receipt());
+      acknowledged(batch.decodeBare(), saved.receipt());
       if (!batch.id().source().startsWith(ODD_SOURCE)) {
         time(batch, saved.receipt());
       }
     } else if (outcome instanceof Outcome.Unknown || outcome instanceof Outcome.PartlySaved) {
-      unanswered(batch.decode(), abandoning);
+      unanswered(batch.decodeBare(), abandoning);
     } else {
       notebook.write(new Fact.Refused(notebook.nowMs(), batch.id()));
     }
