@@ -76,7 +76,7 @@ Nor did a simpler loop for writing the unary part. Moving a field out of the loo
 
 ## Labels and amounts
 
-Their columns are part of the form, and cost nothing when absent. `BatchBuilder`, the cursor and the splitter carry them, and they are left out of a digest of values, so a retry may add them.
+Their columns are part of the form, and cost nothing when absent. `BatchBuilder`, the cursor and the splitter carry them, and they are left out of a digest of values, so a retry may add them. [labels.md](labels.md) has the ways in and out.
 
 ## How it is tested
 
