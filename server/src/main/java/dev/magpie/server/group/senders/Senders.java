@@ -84,9 +84,10 @@ public final class Senders {
           if (session.progress != null) {
             long events = session.progress.unaffirmedIn(window, roster.weightOf(key), layout);
             Long doubted = onRoster.remove(key);
-            boolean knowsBetter = doubted == null || session.progress.sendsWatermarks();
-            bySource.merge(
-                key.source(), knowsBetter ? events : Math.max(events, doubted), Long::sum);
+            if (doubted != null && !session.progress.sendsWatermarks()) {
+              events = Math.max(events, doubted);
+            }
+            bySource.merge(key.source(), events, Long::sum);
           }
         });
     onRoster.forEach((key, events) -> bySource.merge(key.source(), events, Long::sum));
