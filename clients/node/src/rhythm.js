@@ -15,7 +15,8 @@ const QUIET_MS = 1000;
 export function nextCutInMs(phasedMs, ownMs, askedMs, windowMs, windowEndsInMs) {
   for (let cutInMs = ownMs - (phasedMs % ownMs); cutInMs < windowEndsInMs; cutInMs += ownMs) {
     const beforeEndMs = windowEndsInMs - cutInMs;
-    const stride = Math.min(Math.floor(askedMs / ownMs), 2 ** Math.floor(Math.log2(1 + beforeEndMs / ownMs)));
+    const toCome = 1 + Math.floor(beforeEndMs / ownMs);
+    const stride = Math.min(Math.floor(askedMs / ownMs), toCome === 1 ? 1 : 2 ** Math.floor(Math.log2(Math.max(2, toCome / 2))));
     const quiet = windowMs - beforeEndMs < Math.min(QUIET_MS, (stride * ownMs) / 2);
     if (stride <= 1 || (((phasedMs + cutInMs) / ownMs) % stride === 0 && !quiet)) return cutInMs;
   }

@@ -17,7 +17,7 @@ test("unasked, it keeps its own interval", () => {
 });
 
 test("an asked interval spares the close and shrinks towards the end", () => {
-  assert.deepEqual(cuts(1900, 2000), [2100, 4100, 6100, 8100, 9100, 9600, 10_000]);
-  assert.deepEqual(cuts(1400, 2000), [2600, 4600, 6600, 8600, 9600, 10_000]);
-  assert.deepEqual(cuts(400, 2000), [1600, 3600, 5600, 7600, 8600, 9600, 10_000]);
+  assert.deepEqual(cuts(1900, 2000), [2100, 4100, 6100, 7100, 8100, 9100, 9600, 10_000]);
+  assert.deepEqual(cuts(1400, 2000), [2600, 4600, 6600, 7600, 8600, 9600, 10_000]);
+  assert.deepEqual(cuts(400, 2000), [1600, 3600, 5600, 6600, 7600, 8600, 9600, 10_000]);
 });

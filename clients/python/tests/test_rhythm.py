@@ -15,6 +15,6 @@ class RhythmTest(unittest.TestCase):
         self.assertEqual(cuts(400, 0), [*range(100, 10_000, 500), 10_000])
 
     def test_an_asked_interval_spares_the_close_and_shrinks_towards_the_end(self) -> None:
-        self.assertEqual(cuts(1900, 2000), [2100, 4100, 6100, 8100, 9100, 9600, 10_000])
-        self.assertEqual(cuts(1400, 2000), [2600, 4600, 6600, 8600, 9600, 10_000])
-        self.assertEqual(cuts(400, 2000), [1600, 3600, 5600, 7600, 8600, 9600, 10_000])
+        self.assertEqual(cuts(1900, 2000), [2100, 4100, 6100, 7100, 8100, 9100, 9600, 10_000])
+        self.assertEqual(cuts(1400, 2000), [2600, 4600, 6600, 7600, 8600, 9600, 10_000])
+        self.assertEqual(cuts(400, 2000), [1600, 3600, 5600, 6600, 7600, 8600, 9600, 10_000])

@@ -11,7 +11,8 @@ def next_cut_in_ms(phased_ms: int, own_ms: int, asked_ms: int, window_ms: int, w
     """
     for cut_in_ms in range(own_ms - phased_ms % own_ms, window_ends_in_ms, own_ms):
         before_end_ms = window_ends_in_ms - cut_in_ms
-        stride = min(asked_ms // own_ms, 1 << (1 + before_end_ms // own_ms).bit_length() - 1)
+        to_come = 1 + before_end_ms // own_ms
+        stride = min(asked_ms // own_ms, 1 if to_come == 1 else 1 << max(2, to_come // 2).bit_length() - 1)
         if stride <= 1 or ((phased_ms + cut_in_ms) // own_ms % stride == 0 and window_ms - before_end_ms >= min(_QUIET_MS, stride * own_ms // 2)):
             return cut_in_ms
     return window_ends_in_ms

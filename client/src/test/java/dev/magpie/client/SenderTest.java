@@ -295,6 +295,7 @@ class SenderTest {
       world.sender.advance();
       while (world.host.nowMs() < 20_100) {
         world.record(world.host.nowMs(), "r");
+        world.record(world.host.nowMs(), "r");
         world.host.run(1);
       }
       for (var stored : world.host.stored.values()) {
@@ -309,8 +310,10 @@ class SenderTest {
       }
     }
 
-    assertThat(batches).isLessThan(200 * 65 / 10);
-    assertThat(Arrays.stream(eventsByHalfSecond).max().orElseThrow()).isLessThan(2 * 200 * 500);
+    assertThat(batches).isLessThan(200 * 8);
+    assertThat(Arrays.stream(eventsByHalfSecond).max().orElseThrow()).isLessThan(200 * 1700);
+    assertThat(eventsByHalfSecond[18] + eventsByHalfSecond[19]).isLessThan(200 * 2600);
+    assertThat(eventsByHalfSecond[16] + eventsByHalfSecond[17]).isLessThan(200 * 2200);
   }
 
   @Test

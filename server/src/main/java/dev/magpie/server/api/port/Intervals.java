@@ -36,6 +36,11 @@ public final class Intervals {
   /** So few batches a second, for each thread of the port, are not worth halving. */
   private static final int CHEAP_BATCHES = 800;
 
+  /** Beyond this interval, closes and the backlogs of a takeover grow. It takes a real crowd. */
+  private static final int LONG_MS = 2000;
+
+  private static final int CROWD_BATCHES = 4000;
+
   /** A window's close and a takeover need the rest. */
   private static final double MOST_BUSY = 0.4;
 
@@ -70,15 +75,16 @@ public final class Intervals {
   public void look(Use use) {
     excessMs = Math.max(0, Math.min(STEP_MS, excessMs + (use.pressure() - 1) * LOOK_MS));
     lackMs = Math.max(0, Math.min(STEP_MS, lackMs + (RELAXED - use.pressure()) * LOOK_MS));
-    if (excessMs >= STEP_MS && intervalMs < LONGEST_MS && !isCheap(intervalMs)) {
+    if (excessMs >= STEP_MS && intervalMs < LONGEST_MS && isWorthDoubling()) {
       ask(2 * intervalMs, use);
-    } else if (intervalMs > USUAL_MS && (lackMs >= STEP_MS || isCheap(intervalMs / 2))) {
+    } else if (intervalMs > USUAL_MS && lackMs >= STEP_MS) {
       ask(intervalMs / 2, use);
     }
   }
 
-  private boolean isCheap(int ms) {
-    return connectionsPerThread.getAsInt() * 1000L <= (long) CHEAP_BATCHES * ms;
+  private boolean isWorthDoubling() {
+    long batches = connectionsPerThread.getAsInt() * 1000L / intervalMs;
+    return batches > (intervalMs < LONG_MS ? CHEAP_BATCHES : CROWD_BATCHES);
   }
 
   private void ask(int ms, Use use) {

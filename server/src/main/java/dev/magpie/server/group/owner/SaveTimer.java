@@ -48,9 +48,8 @@ final class SaveTimer {
    * of room. Call on the loop.
    */
   boolean skipsFlush(int waiting) {
-    if (flushed >= CROWD
-        && waiting * (shortOfRoom ? 1 : FEW) <= flushed
-        && !FlushSchedule.isAimedAt(context.timeMs())) {
+    boolean few = flushed >= CROWD && waiting * FEW <= flushed;
+    if ((few || shortOfRoom) && !FlushSchedule.isAimedAt(context.timeMs())) {
       noteAppend();
       return true;
     }

@@ -54,9 +54,22 @@ class IntervalsTest {
     connections = 1250;
     look(60, FULL);
     assertThat(intervals.askedMs()).isEqualTo(2000);
+  }
+
+  @Test
+  void sendersThatComeAndGoChangeNothingOnAFullMachine() {
+    connections = 1250;
+    look(4, FULL);
+    for (int senders : new int[] {2500, 240, 3500, 700}) {
+      connections = senders;
+      look(30, FULL);
+      assertThat(intervals.askedMs()).isEqualTo(2000);
+    }
 
     connections = 240;
-    look(2, FULL);
+    look(4, new Use(0, 0, 0));
+    assertThat(intervals.askedMs()).isEqualTo(1000);
+    look(4, new Use(0, 0, 0));
     assertThat(intervals.askedMs()).isZero();
   }
 
