@@ -363,9 +363,9 @@ final class BatchSaver {
     checkState(open.oldest() >= state.oldestOpen(), "events were dated into a sealed window");
     lastEventsMs = loop.nowMs();
     term.noteEvents(batches.stream().mapToLong(Batch::size).sum());
-    // A lone sender and a backlog would feel the wait.
-    long dueMs = layout.endOf(state.oldestOpen()) + context.graceMs();
-    boolean calm = batches.size() > 1 && context.timeMs() < dueMs;
+    // A lone sender and a backlog would feel the wait. In a close, one batch is rarely alone.
+    long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
+    boolean calm = sinceEndMs < 0 ? batches.size() > 1 : sinceEndMs < context.graceMs();
     state.append(batches, open, slowLimits.get(), entry -> send(entry.toBytes(), calm));
   }
 
