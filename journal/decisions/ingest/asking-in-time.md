@@ -1,6 +1,6 @@
 # A node asks for longer intervals while it still has room
 
-Status: in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Not yet run on real machines.
+Status: in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Only its first version has run on real machines.
 
 ## The problem
 
@@ -27,16 +27,23 @@ The interval doubles when the excess over 1 adds up to two seconds, and halves w
 | The VMs at the full rate | 76% | 51% | 1.9 | after 3 s |
 | Five two-core nodes on one host, 12 M/s | 32% | 8% | 0.4 | never |
 
-It stops at 800 batches a second for each port thread, which is 2 s on those VMs. **Another process on the node's cores sets it off too,** since a tunnel is one. That happened in several runs on a shared host.
+It asks nothing at under 800 batches a second for each port thread, and goes beyond 2 s only at over 4,000. **Another process on the node's cores sets it off too,** since a tunnel is one. That happened in several runs on a shared host. In one of the reference load, three of five nodes asked for 1 s for up to 25 s, and receipts read 625 ms at p99, since the benchmark counts from the usual interval.
 
 ## The client
 
-- **The stride halves towards the end.** At 2 s a fleet holds a second of events, and at 500 ms a quarter. If all returned to 500 ms in the last half second, events would come at 2.5 times their rate just before the close. By halving one stride ahead they come at 1.5 times, for 1.5 s.
-- **Only for senders with many events.** On the VMs a batch costs about as much as 700 events (an estimate from the two runs). So the Java client makes no further cut for under 256.
+- **The stride shrinks towards the end.** At 2 s a fleet holds a second of events, and at 500 ms a quarter. Each Java client goes to 1 s at a moment of its own, 2.5 to 5.5 s before the end, and makes the last regular cut. In a simulated fleet the last second then has under 1.3 times the mean events. Python and Node all change at 3.5 s.
+- **Only for senders with many events.** On the VMs a batch costs about as much as 700 events (an estimate from the two runs). So the Java client makes that last cut from 512 events in half a second on, and its early cut before the end from 2,048.
 - **It is quiet for half a stride after the end,** and at most a second. An event can thus wait that much longer than was asked.
 - **It sends in the second half of each beat,** and the node leaves out the flush between. At first only the client did its part, but a busy generator made a quarter of the batches late, and hardly any flush was left out.
 
 The quiet was not built for the usual 500 ms. Since no event may wait longer, 2.5 times the load would come 350 to 550 ms after the end, which is when a takeover runs.
+
+## What the first version did on ten VMs
+
+Results came after 0.33 to 0.48 s at up to three quarters of the rate, and a mean server was half idle at the full rate. That build had other changes too. It showed two mistakes:
+
+- **The interval flapped,** and fell on a machine that was 98% busy. I had kept the former rule that it falls when senders leave, and logs that moved took theirs along. Heirs went to 4 s, which made closes and backlogs longer. Now only room shortens it.
+- **The last second of a window was the fullest,** with twice the mean load, so slower machines entered the close with a backlog. All clients had halved their stride 1.5 s and 0.5 s ahead, and the early cut came on top. I had counted their events, and not their batches.
 
 ## Figures
 
@@ -60,6 +67,18 @@ Four one-core nodes had 2,500 senders, over loopback. This kernel has no `netem`
 | The mean group is summarised after, ms | 154 (149 to 163) | 147 (126 to 188) | 142 (122 to 185) |
 
 The times are within the noise. With 50 ms more receipts miss TCP's acknowledgement, and on slow machines more clients would have to be told that they are held.
+The simulation sends every entry at once, whatever it may wait. With the waits passed on for one trial, 300 seeds passed too.
+
+**The first version as a whole,** at 1.5 M events a second, with three windows each. These cover 9.6 s after each close.
+
+| | 500 ms | Asked for 2 s |
+|---|--:|--:|
+| Packets | 44,600 | 16,400 |
+| The port and the peers, ms | 576 | 321 |
+| Log, bookie and journal, ms | 388 | 442 |
+| All but the compilers, ms | 2,035 (1,940 to 2,083) | 1,820 (1,630 to 1,847) |
+
+Storage did not fall. At 500 ms the clients' aim probably saved flushes already, and at 2 s these groups had too few batches to count as a crowd. A node that asks now always leaves the flush out, which was not measured again. The closes took equally long, within the noise.
 
 ## What was not built
 
@@ -73,3 +92,10 @@ The times are within the noise. With 50 ms more receipts miss TCP's acknowledgem
 | One write for each link and flush; fewer copies | `AppendQueue` did the first already, outside the close. The two copies in user space take 0.025 of 2.9 cores at 12 M/s. |
 
 In a profile of the first 190 ms after the end, in a node's second minute, the compilers took 43 ms, the groups 42, the port and the peers 28, storage 26 and the fold 14.
+
+## Still open: the fence
+
+On the VMs a fence took 80 to 290 ms in a planned move, and 250 to 900 ms in a takeover, whose heirs took up to four logs each. Its steps were not timed. From the code:
+
+- It reads the last entry twice, and the one before once, whole and from every member, and writes the last back. With entries of 300 kB that is 2.5 to 3.5 MB for each log, through one thread. Members could answer with checksums. Flushing every 100 ms has doubled those bytes.
+- It asks the metadata store about eight times, one after another, and all heirs compete for one counter of ledger ids.
