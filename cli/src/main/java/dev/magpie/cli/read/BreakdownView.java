@@ -94,10 +94,8 @@ final class BreakdownView {
   }
 
   private static String sum(Amounts.Sum sum) {
-    return String.format(
-        Locale.ROOT,
-        sum.lower().equals(sum.upper()) ? "%,d" : "%,d..%,d",
-        sum.lower(),
-        sum.upper());
+    return sum.lower().equals(sum.upper())
+        ? String.format(Locale.ROOT, "%,d", sum.lower())
+        : String.format(Locale.ROOT, "%,d..%,d", sum.lower(), sum.upper());
   }
 }

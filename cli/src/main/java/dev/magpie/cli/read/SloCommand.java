@@ -102,7 +102,7 @@ public final class SloCommand {
 
     private BigDecimal share() {
       if (!target.matches("\\d{0,3}\\.?\\d{1,9}%?")) {
-        throw new IllegalArgumentException("--target must be a share, such as 99.9% or 0.999");
+        throw new IllegalArgumentException("--target must be a share, such as 0.999 or 99.9%");
       }
       return target.endsWith("%")
           ? new BigDecimal(target.replace("%", "")).movePointLeft(2)

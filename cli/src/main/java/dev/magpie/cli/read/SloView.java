@@ -48,8 +48,11 @@ final class SloView {
         + ResultView.sampled(status.sampledEvents())
         + String.format(
             Locale.ROOT,
-            "%s%s: %s\n%s good of %s requests; the target is %s within %s\n"
-                + "%s bad (%s slow, %s failed), a burn rate of %.2f, %.1f%% of the budget left\n",
+            """
+            %s%s: %s
+            %s good of %s requests; the target is %s within %s
+            %s bad (%s slow, %s failed), a burn rate of %.2f, %.1f%% of the budget left
+            """,
             slo.name(),
             status.merchant() == null ? "" : " for " + TextTable.printable(status.merchant()),
             Terminal.OUT.verdict(

@@ -2,6 +2,7 @@ package dev.magpie.cli.backup;
 
 import static dev.magpie.cli.backup.MemoryCluster.HOUR_MS;
 import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,7 +61,8 @@ class MonthlyReportTest {
         assertExact(month, merchant, NEW_YEAR, 31 * DAY);
         assertThat(month.points()).hasSize(31);
         for (int day = 0; day < 31; day++) {
-          assertExact(month.points().get(day), merchant, NEW_YEAR + day * DAY, DAY);
+          assertExact(
+              requireNonNull(month.points()).get(day), merchant, NEW_YEAR + (long) day * DAY, DAY);
         }
         verdicts.add(month.verdict());
       }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@SuppressWarnings("UnnecessaryLambda")
 class LabelFindingsTest {
   private static final int EVENTS = 5000;
   private static final Consumer<Payment> USUAL = payment -> {};
@@ -41,10 +42,10 @@ class LabelFindingsTest {
   }
 
   private void declineAmex(Payment payment, boolean fails) {
-    if (payment.labels.get("network").equals("amex") && traffic.dice.nextDouble() < 0.35 / 0.95) {
+    if (payment.has("network", "amex") && traffic.dice.nextDouble() < 0.35 / 0.95) {
       payment.labels.put("status", "402");
     }
-    payment.failed |= fails && payment.labels.get("status").equals("402");
+    payment.failed |= fails && payment.has("status", "402");
   }
 
   @Tag("slow")
@@ -88,8 +89,7 @@ class LabelFindingsTest {
 
   @Test
   void declinesThatAreFailuresNameTheirNetworkWithoutAView() {
-    Consumer<Payment> usual =
-        payment -> payment.failed |= payment.labels.get("status").equals("402");
+    Consumer<Payment> usual = payment -> payment.failed |= payment.has("status", "402");
     assertThat(traffic.run(6, EVENTS, usual)).isEmpty();
     List<Change> found = traffic.next(EVENTS, payment -> declineAmex(payment, true));
     assertThat(titlesOf(found))
@@ -97,7 +97,7 @@ class LabelFindingsTest {
         .noneMatch(title -> title.matches(".*(visa|mc)"));
     long lost =
         traffic.last.stream()
-            .filter(one -> one.failed && one.labels.get("network").equals("amex"))
+            .filter(one -> one.failed && one.has("network", "amex"))
             .mapToLong(one -> one.amount)
             .sum();
     assertThat(found)
@@ -151,11 +151,7 @@ class LabelFindingsTest {
   @Test
   void valuesThatVanishAndARiseOfAllTrafficRaiseNothing() {
     settle();
-    assertThat(
-            traffic.run(
-                5,
-                EVENTS,
-                payment -> payment.dropped = payment.labels.get("network").equals("visa")))
+    assertThat(traffic.run(5, EVENTS, payment -> payment.dropped = payment.has("network", "visa")))
         .isEmpty();
     assertThat(traffic.run(2, 5 * EVENTS, USUAL)).isEmpty();
   }

@@ -34,6 +34,10 @@ final class LabelledTraffic {
     long amount;
     boolean failed;
     boolean dropped;
+
+    boolean has(String key, String value) {
+      return value.equals(labels.get(key));
+    }
   }
 
   final SplittableRandom dice;
