@@ -28,14 +28,14 @@
 - [Where the time goes after a crash of all nodes](decisions/failover/crash-of-all.md): in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog. Later: senders wait until the groups serve.
 - [What a node may do when there are a thousand](decisions/failover/crowds.md): in force. Use trees worked out from the view, and pause longer as the cluster grows.
 - [Warming up a first takeover](decisions/failover/first-takeover.md): partly overturned. Nodes still rehearse a fence. Following replaced the rehearsed replay, and the voters' leader is no longer the first heir.
-- [The first standby follows the log](decisions/failover/follow-by-default.md): overturned. The first standby followed its own copy all the time. It now follows only near a window's end, from a snapshot.
+- [The first standby follows the log](decisions/failover/follow-by-default.md): overturned. The first standby followed its own copy all the time. It now holds a snapshot near a window's end.
 - [Work follows capacity](decisions/failover/late-owners.md): in force. A node that finds itself late gives half of its logs to their standbys, and earns them back one window at a time.
 - [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
 - [Sharing by machine, and not outgrowing the groups](decisions/failover/placing-by-machine.md): in force. Share by machine. `setup` chooses the groups, and `status` warns.
 - [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goals of 0.6 s at 3 M events/s, 0.7 s at 12 M and 1 s at 20 M are missed in the worst fault, which is mostly the first.
 - [The slowest machine set the limit](decisions/failover/slow-machines.md): overturned. The slowest set the limit, so busy machines got a handicap. Later: A node gives logs away when it is late.
-- [A standby begins with a snapshot](decisions/failover/snapshots.md): in force. The first standby follows a log only through the last tenth of each window, from a snapshot of the owner's state. The heir of a planned move begins with one too.
+- [A standby begins with a snapshot](decisions/failover/snapshots.md): in force. The first standby fetches a snapshot of the owner's state two to four seconds before a window's end, and replays the rest only if the owner falls silent. The heir of a planned move begins with one too.
 - [When a standby replays](decisions/failover/standbys.md): overturned. The first standby now follows the log. Before that it began at 0.3 s of silence, and One detector replaced the other rules.
 - [A restarted cluster serves its groups before it takes its senders](decisions/failover/start-gate.md): in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed.
 - [Who takes over, and when](decisions/failover/takeover.md): partly overturned. A standby, after 0.6 s of silence that a witness confirms. Later: It now replays before it claims, and the clock has new rules.
@@ -72,6 +72,7 @@
 - [Form 6: an event is encoded once](decisions/ingest/form-6.md): in force. Clients send Rice codes and ranks in a list, in their own order, at 4.8 bytes an event. A node checks and decodes them in 8 ns.
 - [Bounding the heap, and results of any size](decisions/ingest/heap-shares.md): in force. Shares of the heap, a charge for each batch, leases for replays, and chunks.
 - [The key, and how many shards share a log](decisions/ingest/key-and-groups.md): partly overturned. The merchant salted by the source; 16 shards to a log. Later: A log for each node is hardly cheaper.
+- [Labels and amounts: the way in and the way back](decisions/ingest/labels.md): in force. Every way in takes them, and a bad one never costs its event. Three listed labels in 2,000 combinations cost 1.0 byte.
 - [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
 - [Making and shipping lists of names](decisions/ingest/making-lists.md): in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes. Later: a short list needs less gain.
@@ -137,7 +138,7 @@
 - [Four copies, and telling two versions of an entry apart](decisions/storage/four-copies.md): partly overturned. Four copies with receipts at three, entries chained by their checksums, and reads with proof. Later: Four machines now keep four too.
 - [Files for each ledger, in place of BookKeeper's store](decisions/storage/ledger-files.md): partly overturned. Two plain files for each ledger below BookKeeper's journal, and no compaction. Later: Events now stay in the journal's files.
 - [A storage node with an old disk](decisions/storage/old-disk-storage.md): in force. Believe its "no" only for ledgers made since it started.
-- [A standby reads from memory](decisions/storage/recent-entries.md): partly overturned. The bookie's cache of newest entries went when standbys ceased to follow all the time. A standby still leaves a growing log's last entry, and one pool of buffers replaced two.
+- [A standby reads from memory](decisions/storage/recent-entries.md): partly overturned. The bookie's cache of newest entries went when standbys ceased to follow all the time. One pool of buffers replaced two.
 - [Which deployments outvote a machine that goes back](decisions/storage/resumes-by-deployment.md): partly overturned. Four machines keep four copies, and five in three zones need all three. Later: `copies = 3` takes all three too.
 - [A slow disk is left by changing a segment's members](decisions/storage/slow-disks.md): in force. The writer compares each with the fastest, and rolls over to others. The log keeps its owner.
 - [One machine more than the quorum](decisions/storage/spare-copy.md): in force. Only if the other machines are away. A receipt now waits for a last member that keeps pace, or for a fifth machine.

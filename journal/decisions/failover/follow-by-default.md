@@ -1,6 +1,6 @@
 # The first standby follows the log
 
-Status: overturned. The first standby followed its own copy all the time. It now follows only near a window's end, [from a snapshot](snapshots.md).
+Status: overturned. The first standby followed its own copy all the time. It now [holds a snapshot](snapshots.md) near a window's end.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A standby reads from memory
 
-Status: partly overturned. The bookie's cache of newest entries went when standbys [ceased to follow all the time](../failover/snapshots.md). A standby still leaves a growing log's last entry, and one pool of buffers replaced two.
+Status: partly overturned. The bookie's cache of newest entries went when standbys [ceased to follow all the time](../failover/snapshots.md). One pool of buffers replaced two.
 
 ## The problem
 
