@@ -46,6 +46,8 @@ final class SenderProgress {
   private int events;
   // The most events that it has had since the last seal, counting the backlogs that it stated.
   private int statedEvents;
+  // Whether its highest batch has come since the last seal, and stated a backlog.
+  private boolean backlogged;
   private int eventsLastWindow = UNKNOWN;
   private int eventsWindowBefore;
   private int redatedEvents;
@@ -154,6 +156,7 @@ final class SenderProgress {
     heardWindow = open.newest() - 1;
     redatedEvents = plus(redatedEvents, redatedOf(batch, open, layout));
     events = plus(events, batch.size());
+    backlogged = sequence >= next ? batch.retryInfo().backlog() > 0 : backlogged;
     if (batch.retryInfo().backlog() > 0) {
       int share = batch.retryInfo().backlog() / layout.groupsOf(batch.id().source());
       statedEvents = Math.max(statedEvents, plus(events, share));
@@ -318,8 +321,10 @@ final class SenderProgress {
                   .map(gap -> gap.lastWindow() > window ? gap : gap.withWindows(Gap.PAST, Gap.PAST))
                   .toList());
     }
-    // What it dropped may be of the next window too.
-    statedEvents = gaps.stream().anyMatch(gap -> gap.lastWindow() > window) ? statedEvents : 0;
+    // What it dropped, or still has waiting, may be of the next window too.
+    boolean goesOn = backlogged || gaps.stream().anyMatch(gap -> gap.lastWindow() > window);
+    statedEvents = goesOn ? statedEvents : 0;
+    backlogged = false;
     if (undercutWindow <= window) {
       undercutEvents = 0;
       undercutWindow = 0;
@@ -396,7 +401,7 @@ final class SenderProgress {
   }
 
   void writeDetailsTo(ByteSink out) {
-    out.unsigned(statedEvents)
+    out.unsigned(2L * statedEvents + (backlogged ? 1 : 0))
         .unsigned(undercutEvents)
         .signed(undercutWindow)
         .unsigned(gaps.size());
@@ -404,7 +409,9 @@ final class SenderProgress {
   }
 
   void readDetailsFrom(ByteSource in) {
-    statedEvents = (int) in.unsigned();
+    long stated = in.unsigned();
+    statedEvents = (int) (stated / 2);
+    backlogged = stated % 2 != 0;
     undercutEvents = (int) in.unsigned();
     undercutWindow = in.signed();
     gaps = Stream.generate(() -> Gap.readFrom(in)).limit(in.count()).toList();

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which windows a live session's watermarks and numbers affirm. */
@@ -119,6 +120,27 @@ class SenderProgressTest {
     assertThat(group.unaffirmed()).isEmpty();
     group.seal();
     assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 1000L));
+  }
+
+  /** While the cluster takes spans, a window is open for six seconds of the next. */
+  @ParameterizedTest
+  @CsvSource({"5000, 6210", "0, 1300"})
+  void aBacklogThatIsStatedBeforeThePreviousWindowHasClosedCountsUnlessItIsTakenBack(
+      int lastStated, long unaffirmed) {
+    group.send(0, 0, 10_000);
+    Batch surge = group.batchOf(1, 10_000, 12_000).withWatermark(group.timeOf(12_000));
+    group.save(surge.withBacklog(5000), 13_000);
+    Batch last = group.batchOf(2, 12_000, lastStated > 0 ? 12_100 : 13_000);
+    group.save(last.withWatermark(last.latestMs()).withBacklog(lastStated), 14_000);
+    group.reload(Version.FORMAT);
+    assertThat(group.unaffirmed()).isEmpty();
+
+    group.seal();
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", unaffirmed));
+
+    group.send(3, 3000, 10_000);
+    group.seal();
+    assertThat(group.unaffirmed().get("api")).isLessThanOrEqualTo(1300);
   }
 
   @Test
