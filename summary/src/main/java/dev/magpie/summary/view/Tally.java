@@ -34,6 +34,9 @@ final class Tally {
   /** A table is charged at least this, which limits their number. */
   private static final long LEAST_TABLE_BYTES = 8 << 10;
 
+  /** So many of the heaviest tables are never dropped, but give up rows to each other. */
+  private static final int SHARING_TABLES = 32;
+
   private static final Comparator<Map.Entry<Key, Tally>> HEAVIEST_FIRST =
       (left, right) -> {
         Tally a = left.getValue();
@@ -119,13 +122,42 @@ final class Tally {
       table.keepHeaviest(rows, row -> 1);
       table.children.values().forEach(row -> row.keepHeaviest(View.MAX_UNITS, unit -> 1));
     }
-    keepHeaviest(
-        rows * TABLES_BYTES_PER_ROW, table -> Math.max(LEAST_TABLE_BYTES, table.heapBytes()));
+    long room = rows * TABLES_BYTES_PER_ROW;
+    if (children.size() > 1 && children.values().stream().mapToLong(Tally::charge).sum() > room) {
+      shareOut(room, Math.min(rows, SHARING_TABLES));
+      keepHeaviest(room, table -> table.getValue().charge());
+    }
+  }
+
+  /** Cuts the largest of so many heaviest tables to one size, at which all of those fit. */
+  private void shareOut(long room, int tables) {
+    List<Tally> smallestFirst =
+        children.entrySet().stream()
+            .sorted(HEAVIEST_FIRST)
+            .limit(tables)
+            .map(Map.Entry::getValue)
+            .sorted(Comparator.comparingLong(Tally::charge))
+            .toList();
+    long left = room;
+    int waiting = smallestFirst.size();
+    for (Tally table : smallestFirst) {
+      table.keepHeaviest(left / waiting - OWN_BYTES - table.cells.heapBytes(), Tally::bytesWithKey);
+      left -= table.charge();
+      waiting--;
+    }
+  }
+
+  private long charge() {
+    return Math.max(LEAST_TABLE_BYTES, heapBytes());
+  }
+
+  private static long bytesWithKey(Map.Entry<Key, Tally> child) {
+    return child.getKey().heapBytes() + child.getValue().heapBytes();
   }
 
   /** Keeps the heaviest child, and each further one that still fits. */
-  private void keepHeaviest(long room, ToLongFunction<Tally> sizeOf) {
-    if (children.size() <= 1 || children.values().stream().mapToLong(sizeOf).sum() <= room) {
+  private void keepHeaviest(long room, ToLongFunction<Map.Entry<Key, Tally>> sizeOf) {
+    if (children.size() <= 1 || children.entrySet().stream().mapToLong(sizeOf).sum() <= room) {
       return;
     }
     List<Map.Entry<Key, Tally>> all = new ArrayList<>(children.entrySet());
@@ -133,7 +165,7 @@ final class Tally {
     List<Map.Entry<Key, Tally>> fitting = new ArrayList<>();
     long left = room;
     for (Map.Entry<Key, Tally> child : all) {
-      long size = sizeOf.applyAsLong(child.getValue());
+      long size = sizeOf.applyAsLong(child);
       if (fitting.isEmpty() || size <= left) {
         fitting.add(child);
         left -= size;
@@ -165,7 +197,7 @@ final class Tally {
   long heapBytes() {
     long bytes = OWN_BYTES + cells.heapBytes();
     for (Map.Entry<Key, Tally> child : children.entrySet()) {
-      bytes += child.getKey().heapBytes() + child.getValue().heapBytes();
+      bytes += bytesWithKey(child);
     }
     return bytes;
   }

@@ -8,6 +8,7 @@ import dev.magpie.summary.latency.CountBounds;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +82,34 @@ class ViewLimitsTest {
 
     check(part, BY_ENDPOINT, events, true);
     assertThat(check(part, Selection.of("k1"), events, false).unlistedUpper()).isBetween(1L, 20L);
+  }
+
+  @Test
+  void labelsThatOverfillTheViewLoseTheirLightRowsAndSpoilNoSmallLabel() {
+    List<String> wide = List.of("a", "b", "c", "d", "e", "f", "g");
+    List<Request> events =
+        many(
+            24_000,
+            i -> {
+              Map<String, String> labels = new HashMap<>();
+              wide.forEach(key -> labels.put(key, i % 6000 < 2000 ? "busy" : "v" + i % 1000));
+              if (i % 2 == 0) {
+                labels.put("endpoint", "/" + i % 140);
+              }
+              return Request.of(labels, i / 1000 % 2 == 0 ? 1 : 1L << 39).paying(i, "USD");
+            });
+    ViewSummaries part = Columns.summarize(events, View.LABELS);
+
+    Tally root = part.find(View.LABELS).orElseThrow().root(View.DEFAULT_ROWS, 1);
+    assertThat(root.children().values().stream().mapToLong(Tally::heapBytes).sum())
+        .isLessThanOrEqualTo(16 << 20);
+    check(part, BY_ENDPOINT, events, true);
+    for (String key : wide) {
+      Breakdown answer = check(part, Selection.of(key), events, false);
+      assertThat(answer.events()).as(key).isEqualTo(new CountBounds(24_000, 24_000));
+      assertThat(answer.rows().get(0).events()).isEqualTo(new CountBounds(8000, 8000));
+      assertThat(answer.unlistedUpper()).isLessThanOrEqualTo(events.size() / 400);
+    }
   }
 
   @Test
