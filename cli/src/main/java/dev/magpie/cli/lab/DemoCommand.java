@@ -22,12 +22,14 @@ import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Slo;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -43,8 +45,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Starts three local nodes, and plays a surge, a slow server, a failing merchant and the"
-            + " death of a node. Each answer is checked against an exact replay."
+        "Starts three local nodes, and plays a bad deploy, a surge, a slow server, a failing"
+            + " merchant and the death of a node. Each answer is checked against an exact replay."
             + " It leaves nothing behind.",
     footer = {"  magpie demo", "  magpie demo --duration 1m --rate 20k"})
 @SuppressWarnings("NullAway.Init")
@@ -55,6 +57,8 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int FEW_CORES = 4;
   private static final int SOURCES = 60;
+  private static final int LABEL_COMBINATIONS = 60;
+  private static final double SHARE_WITH_AMOUNT = 0.5;
   private static final int ROWS = 8;
   private static final long GIVE_UP_MS = 60_000;
 
@@ -78,7 +82,10 @@ public final class DemoCommand implements Callable<Integer> {
     LoadPlan plan =
         new LoadPlan(
                 rate == null ? Math.min(100_000, 10_000L * CORES) : LoadPlan.parseRate(rate),
-                Mix.REFERENCE.withSources(SOURCES).withNaming(Mix.Naming.WORDS),
+                Mix.REFERENCE
+                    .withSources(SOURCES)
+                    .withNaming(Mix.Naming.WORDS)
+                    .withLabels(LABEL_COMBINATIONS, SHARE_WITH_AMOUNT),
                 new SplittableRandom().nextLong(),
                 Part.WHOLE)
             .withIncidents(DemoStory.INCIDENTS);
@@ -94,6 +101,10 @@ public final class DemoCommand implements Callable<Integer> {
       cluster.setJavaOptions(javaOptions);
       try (Activity activity = new Activity("Starting")) {
         cluster.start(reason -> activity.update("Starting: " + reason));
+      }
+      ClusterApi api = new ClusterApi(cluster.urls());
+      for (Map.Entry<String, Slo> objective : DemoStory.OBJECTIVES.entrySet()) {
+        api.read(node -> node.setSlo(objective.getKey(), objective.getValue()));
       }
       String heading =
           String.format(

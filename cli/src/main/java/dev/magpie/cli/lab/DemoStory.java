@@ -2,18 +2,32 @@ package dev.magpie.cli.lab;
 
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.traffic.Incident;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Slo;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /** What goes wrong in the demo, and when. The nodes are told none of it. */
 final class DemoStory {
-  private static final Incident SURGE = Incident.parse("surge=flash-tickets@30s+70s");
-  private static final Incident SLOW = Incident.parse("slow-server=api-17@50s+60s");
-  private static final Incident FAILING = Incident.parse("failing-merchant=corner-deli@70s+50s");
+  private static final Incident DEPLOY = Incident.parse("bad-deploy=/refunds@30s+60s");
+  private static final Incident SURGE = Incident.parse("surge=flash-tickets@50s+60s");
+  private static final Incident SLOW = Incident.parse("slow-server=api-17@65s+50s");
+  private static final Incident FAILING = Incident.parse("failing-merchant=corner-deli@80s+40s");
 
-  static final List<Incident> INCIDENTS = List.of(SURGE, SLOW, FAILING);
+  static final List<Incident> INCIDENTS = List.of(DEPLOY, SURGE, SLOW, FAILING);
+
+  /** The deploy spends the first one's budget. One of the merchants misses the second. */
+  static final Map<String, Slo> OBJECTIVES =
+      Map.of(
+          "refunds",
+          objective(Map.of("endpoint", Set.of(DEPLOY.name())), Set.of(), 300_000),
+          "contracts",
+          objective(Map.of(), Set.of("amber-market", "birch-rides", FAILING.name()), 1_000_000));
 
   private interface Action {
     void run() throws IOException, InterruptedException;
@@ -32,6 +46,9 @@ final class DemoStory {
     ahead =
         new ArrayDeque<>(
             List.of(
+                new Chapter(
+                    DEPLOY.afterMs(),
+                    "Version v42 is deployed, in which " + DEPLOY.name() + " is slow."),
                 new Chapter(SURGE.afterMs(), "A sale begins at " + SURGE.name() + "."),
                 new Chapter(SLOW.afterMs(), "The server " + SLOW.name() + " turns slow."),
                 new Chapter(
@@ -46,6 +63,11 @@ final class DemoStory {
                     victim::start),
                 new Chapter(
                     150_000, "The end. The dashboard still has each incident, under Ended.")));
+  }
+
+  private static Slo objective(
+      Map<String, Set<String>> where, Set<String> merchants, long underUs) {
+    return new Slo(where, merchants, underUs, new BigDecimal("0.99"), Durations.parseMs("30d"));
   }
 
   /** Does what is due so long after the load's start, and says what is happening. */

@@ -2,6 +2,7 @@ package dev.magpie.lab.traffic;
 
 import dev.magpie.protocol.Labels;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,10 @@ final class Combinations {
             "endpoint", endpoint,
             "status", STATUSES.get(place.status),
             "version", VERSIONS.get(place.version)));
+  }
+
+  boolean hasEndpoint(String name) {
+    return Arrays.stream(ranked).anyMatch(labels -> name.equals(labels.get("endpoint")));
   }
 
   Labels pick(long randomBits) {

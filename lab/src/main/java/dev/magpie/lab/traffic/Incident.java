@@ -2,9 +2,12 @@ package dev.magpie.lab.traffic;
 
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Names;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that goes wrong in generated traffic, for Magpie to find.
  *
- * @param name of the source, merchant or region that it strikes
+ * @param name of the source, merchant, region or endpoint that it strikes
  * @param afterMs when it begins, counted from the start of the load
  */
 public record Incident(Kind kind, String name, long afterMs, long lastsMs) {
@@ -25,6 +28,8 @@ public record Incident(Kind kind, String name, long afterMs, long lastsMs) {
   private static final int SURGE_ONE_IN = 10;
   private static final int FAILURE_ONE_IN = 5;
   private static final long FAST_US = 2000;
+  private static final int DEPLOYED_ONE_IN = 16;
+  private static final String DEPLOYED_VERSION = "v42";
 
   public enum Kind {
     /** A source takes 20 times as long. */
@@ -40,7 +45,9 @@ public record Incident(Kind kind, String name, long afterMs, long lastsMs) {
     /** A region gets no requests, and the sources that are at home there send none. */
     SILENT_REGION,
     /** A fifth of a region's requests fail after 2 ms. */
-    FAST_FAILURES;
+    FAST_FAILURES,
+    /** One request in 16 goes to a new version, in which one endpoint takes 20 times as long. */
+    BAD_DEPLOY;
 
     @Override
     public String toString() {
@@ -89,6 +96,7 @@ public record Incident(Kind kind, String name, long afterMs, long lastsMs) {
                   .mapToObj(traffic::merchantName)
                   .anyMatch(name::equals);
           case SILENT_REGION, FAST_FAILURES -> traffic.regionNames().contains(name);
+          case BAD_DEPLOY -> traffic.hasEndpoint(name);
           case SLOW_MERCHANT, FAILING_MERCHANT, SURGE -> true;
         };
     if (!exists) {
@@ -126,7 +134,23 @@ public record Incident(Kind kind, String name, long afterMs, long lastsMs) {
           inRegion && luck % FAILURE_ONE_IN == 0
               ? with(event, event.merchant(), FAST_US, true)
               : event;
+      case BAD_DEPLOY -> luck % DEPLOYED_ONE_IN == 0 ? deployed(event) : event;
     };
+  }
+
+  private Event deployed(Event event) {
+    Map<String, String> labels = new TreeMap<>(event.labels().asMap());
+    labels.put("version", DEPLOYED_VERSION);
+    int slowdown = name.equals(labels.get("endpoint")) ? SERVER_SLOWDOWN : 1;
+    return new Event(
+        event.timeMs(),
+        event.merchant(),
+        event.region(),
+        Math.min(slowdown * event.latencyUs(), Event.LATENCY_LIMIT_US - 1),
+        event.failed(),
+        Labels.of(labels),
+        event.amount(),
+        event.unit());
   }
 
   private static Event with(Event event, String merchant, long latencyUs, boolean failed) {

@@ -105,6 +105,10 @@ public final class Traffic {
     return merchants.name(rank);
   }
 
+  boolean hasEndpoint(String name) {
+    return combinations != null && combinations.hasEndpoint(name);
+  }
+
   List<String> regionNames() {
     return List.of(regionNames);
   }

@@ -148,6 +148,15 @@ public final class ViewSummaries {
     return new RowGrouping(view, question, root).answer(gaps, qs);
   }
 
+  /** The keys that the built-in view has a table for, in alphabetical order. */
+  public List<String> labelKeys() {
+    return find(View.LABELS).stream()
+        .flatMap(view -> view.root(View.LABELS.rows(), 1).children().keySet().stream())
+        .map(key -> key.get(0))
+        .sorted()
+        .toList();
+  }
+
   Optional<ViewSummary> find(View view) {
     return views.stream().filter(summary -> summary.id() == view.id()).findFirst();
   }

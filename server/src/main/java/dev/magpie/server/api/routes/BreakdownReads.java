@@ -85,6 +85,14 @@ final class BreakdownReads {
         series -> new Lacks(series.missing(), series.cutShort()));
   }
 
+  CompletableFuture<Response> keys(Request request) {
+    Range range = new WindowParameters(backend).range(request);
+    return backend
+        .views()
+        .summaryOf(range.from(), range.to(), List.of(View.LABELS))
+        .thenApplyAsync(kept -> Response.json(Map.of("keys", kept.labelKeys())), workers);
+  }
+
   private final class Read {
     final Request request;
     final Range range;

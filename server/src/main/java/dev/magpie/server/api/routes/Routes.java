@@ -107,6 +107,7 @@ public final class Routes {
                 ? breakdowns.series(request)
                 : ofAll.handle(request, none));
     router.read("/v1/breakdown", (request, none) -> breakdowns.breakdown(request));
+    router.read("/v1/labels", ranges.fairly((request, none) -> breakdowns.keys(request)));
     new SloRoutes(backend, ranges, workers).addTo(router);
     router.read("/v1/report", ranges.fairly((request, none) -> ranges.report(request)));
     router.read("/v1/merchants", ranges.fairly(ranges::merchant));

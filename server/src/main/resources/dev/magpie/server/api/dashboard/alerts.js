@@ -4,7 +4,7 @@ import { workingLink } from "./api.js";
 import { byId, h, show, svg, visible } from "./dom.js";
 import { clock, counted, duration, lacksOf, listed, percent, period, runs, whole } from "./format.js";
 import { lost } from "./history.js";
-import { LIVE, linkTo } from "./link.js";
+import { LIVE, TIMELESS, linkTo } from "./link.js";
 import { isBehind, live, nowMs, overdueMs } from "./live.js";
 import { marksOf } from "./scene.js";
 
@@ -85,6 +85,10 @@ function spanOf({ from, to }) {
   return period({ start_ms: from * window_ms, end_ms: (to + 1) * window_ms });
 }
 
+/** @type {(answer: Pick<Answer, "missing">) => string[]} */
+export const gapsOf = ({ missing }) =>
+  missing.map((gap) => `${spanOf(gap)}: ${ABSENCES[gap.reason] ?? `shards ${runs(gap.shards)}`}`);
+
 /** @param {Scene} scene */
 function cutShort({ answer: { cut_short, sources, late_events, late_events_exact } }) {
   const meaning =
@@ -124,9 +128,7 @@ function partial({ answer, layout }) {
   const missing = missingShardsOf(answer);
   const map = missing.length > 0 && shardMap(layout.shards, missing);
   if (answer.missing) {
-    const gaps = answer.missing.map(
-      (gap) => `${spanOf(gap)}: ${ABSENCES[gap.reason] ?? `shards ${runs(gap.shards)}`}`,
-    );
+    const gaps = gapsOf(answer);
     const more = gaps.length > 5 && `and ${gaps.length - 5} more`;
     return alert(
       "partial",
@@ -238,13 +240,13 @@ function connection({ isLive, view, status }, [mark]) {
   if (live.lost) return ["lost", "Disconnected"];
   if (live.openedMs === null) return ["idle", "Connecting"];
   if (overdueMs()) return ["delayed", also("Delayed")];
-  const [kind, state] = isLive || view === "nodes" ? ["complete", "Live"] : ["idle", "Paused"];
+  const [kind, state] = isLive || TIMELESS.includes(view) ? ["complete", "Live"] : ["idle", "Paused"];
   return [mark ?? (down ? "down" : kind), also(state, mark?.replace("-", " "))];
 }
 
 /** @param {Scene} scene */
 export function drawAlerts(scene) {
-  const marks = scene.answer && scene.view !== "nodes" ? marksOf(scene.answer) : [];
+  const marks = scene.answer ? marksOf(scene.answer) : [];
   const [kind, state] = connection(scene, marks);
   byId("connection").className = `chip ${kind}`;
   show(byId("connection"), state);
@@ -280,10 +282,10 @@ export function drawAlerts(scene) {
     overdueMs() > 0 && scene.view !== "nodes" && overdue(scene),
     marks.map((mark) => ({ partial, "cut-short": cutShort, sampled, delayed, redated })[mark](scene)),
     scene.error &&
-      scene.view !== "nodes" &&
-      alert("idle", "There is no answer for this time", [
+      alert("idle", `There is no answer for this ${scene.view === "split" ? "split" : "time"}`, [
         idsDown(status).length > 0 && "It may need a node that is down. Ask again once the nodes are back.",
-        `The reason: ${scene.error}.`,
+        // It may end with a command to copy.
+        `The reason: ${visible(scene.error)}${scene.error.includes(": magpie ") ? "" : "."}`,
       ]),
     live.latest === null &&
       status &&

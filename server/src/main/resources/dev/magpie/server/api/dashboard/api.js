@@ -87,8 +87,8 @@ export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOU
     cluster ??= response.headers.get(CLUSTER);
     return response;
   }
-  // Only a query needs more than the read scope, and the rest of the page works without it.
-  if (response.status === 401 || (response.status === 403 && !path.startsWith("v1/query"))) {
+  // Only a scan of the saved events needs more than the read scope, and the rest of the page works without it.
+  if (response.status === 401 || (response.status === 403 && !/^v1\/(query|breakdown)/.test(path))) {
     const reason = token
       ? "That token was refused. It may have been replaced, or may lack the read scope."
       : "It stays in this browser, and is never put in a link.";

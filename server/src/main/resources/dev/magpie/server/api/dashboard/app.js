@@ -7,11 +7,13 @@ import { drawDetail } from "./detail.js";
 import { byId } from "./dom.js";
 import { stayConnected } from "./live.js";
 import { drawNodes } from "./nodes.js";
+import { drawObjectives } from "./objectives.js";
 import { drawOverview } from "./overview.js";
 import { currentScene } from "./scene.js";
+import { drawSplit } from "./split.js";
 import { drawTrees } from "./trees.js";
 
-const VIEWS = { overview: drawOverview, trees: drawTrees, nodes: drawNodes };
+const VIEWS = { overview: drawOverview, trees: drawTrees, nodes: drawNodes, split: drawSplit, objectives: drawObjectives };
 
 function draw() {
   const scene = currentScene();

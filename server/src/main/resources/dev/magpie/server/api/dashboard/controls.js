@@ -3,7 +3,7 @@
 import { announce, workingLink } from "./api.js";
 import { byId, chip, h, show } from "./dom.js";
 import { counted, day, duration, isWhole, period, zone } from "./format.js";
-import { CLOSED, LIVE, SPANS_MS, VIEWS, adjust, go, linkTo, viewLink } from "./link.js";
+import { CLOSED, LIVE, SPANS_MS, TIMELESS, VIEWS, adjust, go, linkTo, viewLink } from "./link.js";
 import { isBehind, live, nowMs } from "./live.js";
 import { currentScene, marksOf } from "./scene.js";
 
@@ -102,7 +102,7 @@ function toast(text) {
 
 /** A live page is paused first, so that whoever opens the link sees the same window. */
 const copyLink = inTime(async ({ isLive, view }) => {
-  if (isLive && view !== "nodes") go({ at: live.latest });
+  if (isLive && !TIMELESS.includes(view)) go({ at: live.latest });
   try {
     await navigator.clipboard.writeText(workingLink());
     toast("Link copied");
@@ -206,8 +206,25 @@ function scopesOf(scene) {
   const ranged = link.from !== null;
   return [
     h("a", { href: linkTo(ranged ? { ...LIVE, at: link.to } : {}), "aria-current": !ranged }, "One window"),
-    h("a", { href: linkTo({ ...LIVE, ...range }), "aria-current": ranged }, "Sum of charts"),
+    scene.view === "overview" && h("a", { href: linkTo({ ...LIVE, ...range }), "aria-current": ranged }, "Sum of charts"),
   ];
+}
+
+/** @type {(span: string, scene: Scene) => HTMLElement} */
+const spanLink = (span, scene) =>
+  h(
+    "a",
+    { href: linkTo({ ...LIVE, at: scene.link.at, span }), "aria-current": scene.link.from === null && span === scene.span },
+    span,
+  );
+
+/**
+ * A split has no charts, so there a span is a range that ends with what is shown.
+ * @type {(span: string, scene: Scene) => HTMLElement}
+ */
+function sumLink(span, { link, layout, shown: { to } }) {
+  const from = to + 1 - Math.ceil(SPANS_MS[span] / layout.window_ms);
+  return h("a", { href: linkTo({ ...LIVE, from, to }), "aria-current": from === link.from }, span);
 }
 
 export function drawControls(scene) {
@@ -218,25 +235,14 @@ export function drawControls(scene) {
       h("a", { href: linkTo(viewLink(key)), "aria-current": key === view && "page" }, title),
     ),
   );
-  byId("time").hidden = view === "nodes" || !scene.range;
+  byId("time").hidden = TIMELESS.includes(view) || !scene.range;
   if (byId("time").hidden) return;
   show(byId("pause"), isLive ? "Pause" : "Go live");
   byId("pause").classList.toggle("primary", !isLive);
   byId("later").ariaDisabled = String((link.to ?? link.at ?? Infinity) >= live.latest);
-  ["spans", "scope"].forEach((id) => (byId(id).parentElement.hidden = view !== "overview"));
+  ["spans", "scope"].forEach((id) => (byId(id).parentElement.hidden = view === "trees"));
   show(byId("scope"), scopesOf(scene));
   show(byId("moment"), momentOf(scene));
-  show(
-    byId("spans"),
-    Object.keys(SPANS_MS).map((span) =>
-      h(
-        "a",
-        {
-          href: linkTo({ ...LIVE, at: link.at, span }),
-          "aria-current": link.from === null && span === scene.span,
-        },
-        span,
-      ),
-    ),
-  );
+  show(byId("spans-title"), view === "split" ? "Sum:" : "Charts:");
+  show(byId("spans"), Object.keys(SPANS_MS).map((span) => (view === "split" ? sumLink : spanLink)(span, scene)));
 }

@@ -58,6 +58,21 @@ export function show(parent, ...children) {
   });
 }
 
+/**
+ * The same for children that move. Elements are reused by their place, so the focus must follow its
+ * `data-key`. If that is gone, the parent takes the focus if it can.
+ * @type {(parent: HTMLElement, ...children: unknown[]) => void}
+ */
+export function showKeepingFocus(parent, ...children) {
+  const links = () => [...parent.querySelectorAll("a")];
+  const focused = links().find((link) => link === document.activeElement)?.dataset.key;
+  show(parent, children);
+  if (focused === undefined) return;
+  const same = links().find((link) => link.dataset.key === focused);
+  if (!same) links().forEach((link) => link.blur());
+  (same ?? parent).focus({ preventScroll: true });
+}
+
 /** Spells out what would be invisible, or would reorder the text around it. */
 export const visible = (name) =>
   name.replace(

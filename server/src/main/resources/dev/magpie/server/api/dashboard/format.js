@@ -7,6 +7,13 @@ export const compact = numbers({ notation: "compact", maximumSignificantDigits: 
 export const compactDown = numbers({ notation: "compact", maximumSignificantDigits: 3, roundingMode: "floor" });
 export const compactUp = numbers({ notation: "compact", maximumSignificantDigits: 3, roundingMode: "ceil" });
 const roundedDown = numbers({ maximumSignificantDigits: 3, roundingMode: "floor" });
+export const roundedUp = numbers({ maximumSignificantDigits: 3, roundingMode: "ceil" });
+export const percentDown = numbers({ style: "percent", maximumSignificantDigits: 3, roundingMode: "floor" });
+export const percentUp = numbers({ style: "percent", maximumSignificantDigits: 3, roundingMode: "ceil" });
+/** For shares near 100%, which differ only in their later digits. */
+export const fineDown = numbers({ style: "percent", maximumFractionDigits: 4, roundingMode: "floor" });
+export const fineUp = numbers({ style: "percent", maximumFractionDigits: 4, roundingMode: "ceil" });
+export const target = numbers({ style: "percent", maximumFractionDigits: 7 });
 export const percent = numbers({ style: "percent", maximumSignificantDigits: 2 });
 export const share = numbers({ style: "percent", minimumFractionDigits: 2 });
 export const tenths = numbers({ style: "percent", minimumFractionDigits: 1 });
@@ -22,6 +29,7 @@ function inUnits(us, digits) {
 
 export const latency = (us) => inUnits(us, rounded);
 export const latencyDown = (us) => inUnits(us, roundedDown);
+export const latencyUp = (us) => inUnits(us, roundedUp);
 
 /** For the ends of an interval, which would no longer be bounds if they were rounded. */
 export const exactLatency = (us) => inUnits(us, unrounded);
@@ -59,13 +67,23 @@ export const doubtfulIn = ({ regions }) => regions.reduce((sum, region) => sum +
  * @param {(value: number) => string} [format]
  */
 export function interval({ lower, upper }, answer, format = whole) {
-  if (lower !== upper) return `${format(lower)} – ${format(upper)}`;
+  if (lower !== upper) return between({ lower, upper }, format);
   return answer && isWhole(answer) ? "exact" : "±0 as included";
 }
+
+/**
+ * One figure if the bounds meet, and else both.
+ * @template {number | bigint} T
+ * @param {{lower: T, upper: T}} bounds
+ * @param {(value: T) => string} [format]
+ */
+export const between = ({ lower, upper }, format = whole) =>
+  lower === upper ? format(lower) : `${format(lower)} – ${format(upper)}`;
 
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
   if (s < 120) return `${s} s`;
+  if (s >= 3 * 86_400) return `${rounded(s / 86_400)} days`;
   return s < 7200 ? `${Math.round(s / 60)} min` : `${rounded(s / 3600)} h`;
 }
 

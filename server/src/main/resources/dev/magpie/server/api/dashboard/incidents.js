@@ -1,9 +1,10 @@
 // The first card of the overview: what failed, what changed, and who is to blame.
 
 import { announce } from "./api.js";
-import { byId, chip, h, nameOf, show } from "./dom.js";
+import { byId, chip, h, nameOf, showKeepingFocus } from "./dom.js";
 import { episodesIn, resultsIn } from "./episodes.js";
 import { clock, compact, compactDown, compactUp, counted, day, isWhole, latency, latencyDown, percent, whole } from "./format.js";
+import { sentenceOf, splitShowing } from "./labels.js";
 import { CLOSED, LIVE, linkTo } from "./link.js";
 
 /** Of each kind. One cause may make ten suspects, which must not push another cause off the screen. */
@@ -34,8 +35,8 @@ function figuresOfSuspect({ kind, lower, upper, events_upper, at_least_times }, 
 
 /** @type {(change: Change, scene: Scene) => string} */
 function figuresOfChange({ kind, now, usual, q }, { layout }) {
-  if (kind === "region_failing" || kind === "label_failing") return `${percent(now)} failed, usually ${percent(usual)}`;
-  if (kind === "region_slow" || kind === "label_slow") return `p${Math.round(100 * (q ?? 0.99))} at least ${latencyDown(now)}, usually ${latency(usual)}`;
+  if (kind === "region_failing") return `${percent(now)} failed, usually ${percent(usual)}`;
+  if (kind === "region_slow") return `p${Math.round(100 * (q ?? 0.99))} at least ${latencyDown(now)}, usually ${latency(usual)}`;
   if (kind === "sources_silent") return `${whole(now)} report, usually ${whole(usual)}`;
   const [rate, usualRate] = [now, usual].map((count) => (count * 1000) / layout.window_ms);
   // An unlisted merchant's count is known only by the bound on all such merchants.
@@ -48,6 +49,11 @@ function figuresOfChange({ kind, now, usual, q }, { layout }) {
  * @type {(episode: Episode, scene: Scene) => string}
  */
 function evidenceOf({ from, to, change, worst, suspect, total, windows, lacksRequests }, scene) {
+  if (change?.kind.startsWith("label_")) {
+    const isRange = scene.answer.window === undefined;
+    const told = isRange && worst ? worst.change : change;
+    return sentenceOf(told, scene.layout.window_ms, `${startOf(told.window, scene)}${isRange && worst ? ", its worst," : ""}`);
+  }
   if (worst && scene.answer.window === undefined) {
     return `At its worst, at ${startOf(worst.window, scene)}: ${figuresOfChange(worst.change, scene)}`;
   }
@@ -76,11 +82,15 @@ function timeOf({ from, to, mayBeOlder, lasts }, scene) {
 /** @type {(subject: Subject) => object} */
 const panelOf = ({ type, name }) => ({ ...CLOSED, ...(type in CLOSED && { [type]: name }) });
 
+/** @type {(subject: Subject) => boolean} */
+const hasName = ({ type }) => type in CLOSED || type === "label";
+
 /** @type {(episode: Episode) => HTMLElement} */
 function nameLink(episode) {
-  const { subject } = episode;
-  const attributes = { href: linkTo(panelOf(subject)), "data-finding": `${titleOf(episode)} ${subject.name}` };
-  return subject.type in CLOSED ? h("a", attributes, nameOf(subject.name)) : h("span");
+  const { subject, change } = episode;
+  const href = linkTo(subject.type === "label" ? splitShowing(change) : panelOf(subject));
+  const attributes = { href, "data-key": `${titleOf(episode)} ${subject.name}` };
+  return hasName(subject) ? h("a", attributes, nameOf(subject.name)) : h("span");
 }
 
 /** @type {(episode: Episode, scene: Scene) => HTMLElement} */
@@ -167,14 +177,12 @@ export function drawIncidents(scene) {
       {
         href: linkTo({ ...LIVE, at: episode.to ?? episode.from, end: range.to }),
         title: timeOf(episode, scene),
-        "data-finding": `${episode.to} ${titleOf(episode)} ${episode.subject.name}`,
+        "data-key": `${episode.to} ${titleOf(episode)} ${episode.subject.name}`,
       },
       `${titleOf(episode)} `,
-      episode.subject.type in CLOSED && nameOf(episode.subject.name),
+      hasName(episode.subject) && nameOf(episode.subject.name),
     );
-  const links = () => [...byId("incidents").querySelectorAll("a")];
-  const focused = links().find((link) => link === document.activeElement)?.dataset.finding;
-  show(
+  showKeepingFocus(
     byId("incidents"),
     h(
       "div.heading",
@@ -204,9 +212,4 @@ export function drawIncidents(scene) {
         ),
     ),
   );
-  // The elements are reused by their place, so the focus must follow its finding.
-  if (focused === undefined) return;
-  const same = links().find((link) => link.dataset.finding === focused);
-  if (same) same.focus({ preventScroll: true });
-  else links().forEach((link) => link.blur());
 }

@@ -3,8 +3,9 @@
 import { Remote } from "./api.js";
 import { lacksOf } from "./format.js";
 import { pointsOf, resultOf, rollupOf } from "./history.js";
-import { SPANS_MS, currentLink, linkProblem, pinTimes } from "./link.js";
+import { SPANS_MS, TIMELESS, currentLink, linkProblem, pinTimes } from "./link.js";
 import { live } from "./live.js";
+import { splitOf } from "./split.js";
 
 /** So many misplaced events can be the whole of a p99's tail. */
 const HEAVILY_REDATED = 0.01;
@@ -63,11 +64,13 @@ export function rateOf({ count, lower = count, upper = count }, { start_ms, end_
   };
 }
 
-/** @returns {{value?: Answer, previous?: Answer, error?: string}} */
-function answerFor(link, charts) {
-  if ((link.at ?? link.from) > live.latest) return { error: "it has not been published yet" };
+/** @type {(scene: Scene, charts: Scene["charts"], shown: Windows) => {value?: Answer, previous?: Answer, error?: string}} */
+function answerFor({ link, view, isLive }, charts, shown) {
+  if (TIMELESS.includes(view)) return {};
+  if (shown.from > live.latest) return { error: "it has not been published yet" };
+  if (view === "split") return splitOf(link, shown, isLive);
   if (link.from !== null) {
-    return (link.view ?? "overview") === "overview"
+    return view === "overview"
       ? rollupOf(link.from, link.to, link.to > live.latest ? FRESH_MS : Infinity)
       : resultOf(Math.min(link.to, live.latest));
   }
@@ -97,10 +100,11 @@ export function currentScene() {
     scene.view === "overview"
       ? pointsOf({ ...range, to: Math.min(to, live.latest) })
       : { points: [] };
-  const { value: answer, previous, error } = answerFor(link, charts);
+  const shown = { from: link.from ?? link.at ?? live.latest, to: Math.min(link.to ?? link.at ?? Infinity, live.latest) };
+  const { value: answer, previous, error } = answerFor(scene, charts, shown);
   // Unless a span was asked for, a young cluster's history is stretched to fill the charts.
   const oldest =
     link.span || link.from !== null || charts.loading ? 0 : (charts.points[0]?.from ?? 0);
   const drawn = { from: Math.max(range.from, Math.min(oldest, to - FEWEST_DRAWN + 1)), to };
-  return { ...scene, layout, span, range, drawn, charts, answer, previous, error };
+  return { ...scene, layout, span, shown, range, drawn, charts, answer, previous, error };
 }

@@ -17,13 +17,27 @@ interface Merchant extends Bounds {
   certain: boolean;
 }
 
+interface Percentile {
+  q: number;
+  value_us: number;
+  lower_us: number;
+  upper_us: number;
+}
+
+/** Sums are strings, since they pass 2^53. */
+interface Amounts {
+  unit: string;
+  sum: { lower: string; upper: string };
+  failed_sum: { lower: string; upper: string };
+}
+
 interface Region {
   region: string;
   events: number;
   failed_events?: number;
   doubtful_events?: number;
   slow_us?: number;
-  percentiles: { q: number; value_us: number; lower_us: number; upper_us: number }[];
+  percentiles: Percentile[];
 }
 
 interface Suspect extends Bounds {
@@ -41,6 +55,11 @@ interface Change {
   usual: number;
   now: number;
   q?: number;
+
+  // Only for labels.
+  window?: number;
+  events?: number;
+  amounts?: Amounts[];
 }
 
 /** A merchant, a source or a region, or the sources as a whole. */
@@ -102,6 +121,55 @@ interface Answer extends Windows {
 
   // Only in the answer to a query.
   top_sources?: (Bounds & { source: string; count: number })[];
+
+  // Only in a breakdown.
+  rows?: BreakdownRow[];
+}
+
+interface BreakdownRow {
+  labels: Record<string, string>;
+  events: Bounds;
+  failed_events: Bounds;
+  percentiles: Percentile[];
+  amounts: Amounts[];
+  unlisted_unit_upper: string;
+}
+
+interface Breakdown extends Answer {
+  by: string[];
+  events_upper: number;
+  view?: string;
+  advice?: string;
+}
+
+interface ViewDefinition {
+  by?: string[];
+  where?: Record<string, string[]>;
+  merchants?: string[];
+  objective?: object;
+}
+
+interface Objective {
+  name: string;
+  where: Record<string, string[]>;
+  under_us: number;
+  target: number;
+  period_ms: number;
+  listed_merchants: number;
+}
+
+/** How an objective stands. */
+interface Standing extends Omit<Answer, "events"> {
+  slo: Objective;
+  merchant?: string;
+  cut_short: Windows[];
+  events: Bounds;
+  bad_events: Bounds;
+  slow_events: number;
+  good: Bounds;
+  budget_left: number;
+  burn: number;
+  verdict: "met" | "missed" | "unproven";
 }
 
 interface NodeStatus {
@@ -140,6 +208,8 @@ interface Scene {
   status?: { value?: Status; error?: string };
   layout?: { window_ms: number; shards: number };
   span?: string;
+  /** The published windows that the link asks for. */
+  shown?: Windows;
   range?: Windows;
   drawn?: Windows;
   charts?: { points: Answer[]; step?: number; loading?: boolean; error?: string };
@@ -155,6 +225,10 @@ interface Controls {
   token: HTMLInputElement;
   "range-from": HTMLInputElement;
   "range-to": HTMLInputElement;
+  "filter-value": HTMLInputElement;
+  "lookup-merchant": HTMLInputElement;
+  "filter-key": HTMLSelectElement;
+  unit: HTMLSelectElement;
   "any-region": HTMLSelectElement;
   "help-dialog": HTMLDialogElement;
   "range-dialog": HTMLDialogElement;
