@@ -56,7 +56,8 @@ public final class DemoCommand implements Callable<Integer> {
       new ClusterSettings(Layout.of(5_000, 256, 16), "auto", "auto", 500, 8_000, 120_000);
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int FEW_CORES = 4;
-  private static final int SOURCES = 60;
+  // A slow server with over 1% of the traffic would raise the p99 of every label.
+  private static final int SOURCES = 200;
   private static final int LABEL_COMBINATIONS = 60;
   private static final double SHARE_WITH_AMOUNT = 0.5;
   private static final int ROWS = 8;

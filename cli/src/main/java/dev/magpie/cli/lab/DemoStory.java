@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** What goes wrong in the demo, and when. The nodes are told none of it. */
 final class DemoStory {
-  private static final Incident DEPLOY = Incident.parse("bad-deploy=/refunds@30s+60s");
+  private static final Incident DEPLOY = Incident.parse("bad-deploy=/refunds@30s+70s");
   private static final Incident SURGE = Incident.parse("surge=flash-tickets@50s+60s");
   private static final Incident SLOW = Incident.parse("slow-server=api-17@65s+50s");
   private static final Incident FAILING = Incident.parse("failing-merchant=corner-deli@80s+40s");

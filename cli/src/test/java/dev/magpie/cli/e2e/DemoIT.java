@@ -53,7 +53,9 @@ class DemoIT {
       awaitNodes(demo);
       eventually(() -> assertThat(Files.readString(output)).contains("every bound holds"));
       String dashboard = Files.readString(output).replaceAll("(?s).*Dashboard: (\\S+).*", "$1");
-      assertThat(new NodeApi(URI.create(dashboard)).get("/")).isNotEmpty();
+      NodeApi node = new NodeApi(URI.create(dashboard));
+      assertThat(node.get("/")).isNotEmpty();
+      assertThat(node.slo("refunds", null, "").events().lower()).isPositive();
       demo.destroy();
       assertThat(demo.waitFor(Eventually.LIMIT_MS, TimeUnit.MILLISECONDS)).isTrue();
       assertNothingIsLeft();

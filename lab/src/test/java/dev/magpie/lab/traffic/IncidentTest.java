@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.magpie.protocol.Event;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,27 @@ class IncidentTest {
   }
 
   @Test
+  void aBadDeploySlowsOnlyOneEndpointOfTheNewVersion() {
+    Traffic labelled = new Traffic(traffic.mix().withLabels(60, 1), 1);
+    Incident deploy = Incident.parse("bad-deploy=/refunds@0s").in(labelled);
+    Traffic.Generator generator = labelled.generator(0);
+    int deployed = 0;
+    int slowed = 0;
+    for (int i = 0; i < 16_000; i++) {
+      Event event = generator.next().event(0);
+      Event struck = Objects.requireNonNull(deploy.strike(event, generator, i));
+      boolean isNew = "v42".equals(struck.labels().get("version"));
+      boolean isSlow = isNew && "/refunds".equals(event.labels().get("endpoint"));
+      assertThat(struck.latencyUs()).isEqualTo(event.latencyUs() * (isSlow ? 20 : 1));
+      assertThat(struck.amount()).isEqualTo(event.amount());
+      deployed += isNew ? 1 : 0;
+      slowed += isSlow ? 1 : 0;
+    }
+    assertThat(deployed).isEqualTo(1000);
+    assertThat(slowed).isPositive();
+  }
+
+  @Test
   void itLastsForItsTimeOrElseForEver() {
     Incident brief = Incident.parse("surge=sale@1m+30s");
     assertThat(new Long[] {59_999L, 60_000L, 89_999L, 90_000L})
@@ -48,6 +70,7 @@ class IncidentTest {
     "surge, not an incident",
     "flood=x@1s, fast-failures",
     "slow-server=api-9@1s, api-9",
+    "bad-deploy=/refunds@1s, /refunds",
     "silent-region=mars@1s, mars",
     "vanished-merchant=101@1s, 101"
   })

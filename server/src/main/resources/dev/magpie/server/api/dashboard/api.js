@@ -115,6 +115,7 @@ export class Remote {
   #path = null;
   #busy = false;
   #staleAt = 0;
+  #closing = new AbortController();
   /** @type {{value?: any, error?: string}} */
   #held = {};
 
@@ -150,6 +151,11 @@ export class Remote {
     this.expire();
   }
 
+  /** Gives up the request that is under way, for good. */
+  close() {
+    this.#closing.abort();
+  }
+
   /** The last answer, whichever question it was for. */
   get last() {
     return this.#held.value;
@@ -158,9 +164,11 @@ export class Remote {
   async #fetch(path, freshForMs) {
     this.#busy = true;
     try {
-      this.#held = { value: await this.#read(await request(path)) };
+      const newSignal = () => AbortSignal.any([AbortSignal.timeout(TIMEOUT_MS), this.#closing.signal]);
+      this.#held = { value: await this.#read(await request(path, newSignal)) };
       this.#staleAt = Date.now() + jittered(freshForMs);
     } catch (error) {
+      if (this.#closing.signal.aborted) return;
       this.#failed(path, error);
       this.#held = { error: reasonOf(error) };
       this.#staleAt = Date.now() + (error.final ? Infinity : jittered(RETRY_MS));

@@ -90,7 +90,7 @@ function accuracyOf(answer) {
 
 /** @type {(answer: Breakdown) => unknown[]} */
 const notesOn = (answer) => [
-  `${between({ lower: answer.events, upper: answer.events_upper })} in all, `,
+  `${between({ lower: answer.events, upper: answer.events_upper })} requests in all, `,
   answer.view ? `from ${answer.view === "(labels)" ? "the built-in view" : `the view ${answer.view}`}. ` : "from the saved events. ",
   answer.rows.length > 0 && accuracyOf(answer),
   answer.unlisted_upper > 0 && ` There may be further rows, each with at most ${counted(answer.unlisted_upper, "request")}.`,
@@ -114,11 +114,12 @@ export function rowTable(answer, { link, unit, showsAll, onlyLink }) {
   ];
   /** @type {(one: BreakdownRow) => unknown[]} */
   const valuesOf = ({ labels }) =>
-    by.map((key) =>
+    by.map((key) => [
+      h("span.narrow", key),
       Object.hasOwn(labels, key)
         ? h("a", { href: onlyLink(key, labels[key]), "data-key": JSON.stringify([key, labels]) }, nameOf(labels[key]))
         : h("i.muted", "none"),
-    );
+    ]);
   const drawn = answer.rows
     .toSorted((one, other) => figures[sort].size(other) - figures[sort].size(one))
     .filter((one, i) => showsAll || i < FIRST_ROWS || isNamed(one, by, link.row));

@@ -12,29 +12,32 @@ const FIELDS = ["region", "merchant", "source"];
 
 const labels = new Remote();
 let isForbidden = false;
-const breakdown = new Remote(
-  async (response) => ({ ...(await response.json()), asked: new URL(response.url).searchParams }),
-  (path, error) => (isForbidden = error.status === 403),
-);
 let showsAll = false;
+/** The key for a new filter, once one has been picked. */
+let filterKey = null;
+/** @type {{subject: string, remote: Remote, held: {value?: Breakdown, error?: string}} | null} */
+let asked = null;
 
 /**
- * The rows for the link's question. A live table stays until the next has come, under its own time.
+ * The rows for the link's question. A live answer stays until the next has come, under its own time.
  * @param {Scene["link"]} link
  * @param {Windows} windows
  * @param {boolean} isLive
  * @returns {{value?: Breakdown, error?: string}}
  */
 export function splitOf({ by, where }, { from, to }, isLive) {
-  if (!by && where.length === 0) return {};
-  const question = new URLSearchParams([...(by ? [["by", by]] : []), ...where.map((one) => ["where", one])]);
-  const { value, error } = breakdown.get(`v1/breakdown?from=${from}&to=${to}&top=${MOST_ROWS}&${question}`);
-  const asked = breakdown.last?.asked;
-  const isSame =
-    asked?.get("by") === by &&
-    asked.get("from") === asked.get("to") &&
-    JSON.stringify(asked.getAll("where")) === JSON.stringify(where);
-  return { value: value ?? (isLive && isSame ? breakdown.last : undefined), error };
+  const question = String(new URLSearchParams([...(by ? [["by", by]] : []), ...where.map((one) => ["where", one])]));
+  const path = `v1/breakdown?from=${from}&to=${to}&top=${MOST_ROWS}&${question}`;
+  const subject = isLive ? question : path;
+  if (subject !== asked?.subject) {
+    // A long scan must not hold up the next question.
+    asked?.remote.close();
+    asked = { subject, remote: new Remote(undefined, (failed, error) => (isForbidden = error.status === 403)), held: {} };
+  }
+  if (!question) return {};
+  const { value = asked.remote.last, error } = asked.remote.get(path);
+  if (value || error) asked.held = { value, error };
+  return asked.held;
 }
 
 /** @type {(key: string, value: string) => {where: string[], row: null}} */
@@ -87,9 +90,11 @@ function filterChip(condition, where) {
 /** @type {(select: HTMLSelectElement, values: string[], chosen: string) => void} */
 function offer(select, values, chosen) {
   // An open list would close if it changed.
-  if (select === document.activeElement) return;
-  show(select, values.map((value) => h("option", { value }, visible(value) || "no unit")));
-  select.value = values.includes(chosen) ? chosen : values[0];
+  if (select !== document.activeElement) {
+    show(select, values.map((value) => h("option", { value }, visible(value) || "no unit")));
+  }
+  const value = values.includes(chosen) ? chosen : values[0];
+  if (select.value !== value) select.value = value;
 }
 
 byId("filter-form").addEventListener("submit", (event) => {
@@ -97,6 +102,7 @@ byId("filter-form").addEventListener("submit", (event) => {
   go(withFilter(byId("filter-key").value, byId("filter-value").value));
   byId("filter-value").value = "";
 });
+byId("filter-key").addEventListener("change", () => (filterKey = byId("filter-key").value));
 byId("unit").addEventListener("change", () => adjust({ unit: byId("unit").value }));
 byId("split-rows").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement) {
@@ -106,7 +112,7 @@ byId("split-rows").addEventListener("click", ({ target }) => {
 });
 byId("split-token").addEventListener("click", async () => {
   await askForToken("Give one with the scopes read and replay.", true);
-  breakdown.forget();
+  asked?.remote.forget();
   announce();
 });
 
@@ -125,10 +131,12 @@ export function drawSplit({ link, shown, answer, error }) {
       : labels.last?.keys.length === 0 && "No request of this time has a label.",
   );
   showKeepingFocus(byId("filters"), link.where.map((condition) => filterChip(condition, link.where)));
-  offer(byId("filter-key"), keys, byId("filter-key").value);
+  offer(byId("filter-key"), keys, filterKey);
 
   const units = answer?.rows ? unitsIn(answer.rows) : [];
   const unit = units.includes(link.unit) ? link.unit : units[0];
+  // The largest unit may differ from one window to the next.
+  if (link.unit === null && unit && units.length > 1) adjust({ unit });
   byId("unit").parentElement.hidden = units.length < 2;
   offer(byId("unit"), [...units].sort(), unit);
   byId("split-token").hidden = !(error && isForbidden);
