@@ -49,18 +49,20 @@ public record Snapshot(DurableMark mark, byte[] bytes) {
   public static CompletableFuture<Snapshot> take(
       GroupState state, OwnerTerm term, GroupMemory memory) {
     GroupMemory.Lease lease = memory.newLease();
-    term.loop().schedule(TIMEOUT_MS, lease::close);
     // The message has a copy.
     IntPredicate fits = size -> size <= MAX_BYTES && lease.tryResize(2L * size);
-    byte[] bytes =
-        write(state, term.nextIndex(), fits)
-            .orElseThrow(() -> Refusal.unavailable("the log must be replayed"));
+    byte[] bytes = write(state, term.nextIndex(), fits).orElse(null);
+    if (bytes == null) {
+      lease.close();
+      return CompletableFuture.failedFuture(Refusal.unavailable("the log must be replayed"));
+    }
 
     CompletableFuture<DurableMark> durable = new CompletableFuture<>();
     term.afterAppends(() -> durable.complete(term.mark()));
     return Futures.doneOrAfter(durable, term.loop(), TIMEOUT_MS)
         .thenApply(
             waited -> {
+              lease.close();
               if (!durable.isDone()) {
                 throw Refusal.unavailable("the log's last entries are not durable yet");
               }
