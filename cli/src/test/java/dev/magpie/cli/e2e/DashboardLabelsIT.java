@@ -148,6 +148,9 @@ class DashboardLabelsIT {
     page.await("#split-rows", LONG, "/charges");
     assertThat(page.run(overflowing)).isEqualTo(List.of());
     page.photograph("phone-split");
+    page.follow("view=split&by=endpoint,merchant,version&at=%d&unit=%s".formatted(window, LONG));
+    page.await("#split-rows", MARKUP, "Amount (" + LONG);
+    assertThat(page.run(overflowing)).isEqualTo(List.of());
     page.follow("view=objectives&merchant=" + LONG);
     page.await("#objectives", LONG, "Missed");
     assertThat(page.run(overflowing)).isEqualTo(List.of());

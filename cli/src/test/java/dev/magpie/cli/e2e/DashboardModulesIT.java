@@ -730,6 +730,71 @@ class DashboardModulesIT {
         });
   }
 
+  @Test
+  void labelFindingsLooseRowsAndUnprovenObjectivesSayOnlyWhatIsKnown() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const sum = (lower, upper) => ({ lower, upper });
+              const amounts = [{ unit: "USD", sum: sum("9007199254740993", "9007199254740999"), failed_sum: sum("9100", "9100") }];
+              const found = { since: 990, window: 999, events: 70, amounts };
+              test.cluster.oddResults[1000] = { changes: [
+                { ...found, kind: "label_failing", name: "network=visa", usual: 0.05, now: 0.4 },
+                { ...found, kind: "label_surged", name: "status=402", usual: 20, now: 1999, amounts: [] },
+              ] };
+              const range = { from: 990, to: 999, start_ms: 990_000, end_ms: 1_000_000, status: "complete", missing: [], cut_short: [] };
+              const rows = Array.from({ length: 150 }, (_, i) => ({
+                labels: { network: i === 149 ? "visa" : `n${i}` }, events: sum(300, 310), failed_events: sum(1, 4),
+                percentiles: [], amounts, unlisted_unit_upper: "0",
+              }));
+              const slo = { name: "quick", where: {}, under_us: 1000, target: 0.999, period_ms: 36e5, listed_merchants: 0 };
+              const answers = {
+                "v1/labels": { keys: ["network", "slow"] },
+                "v1/breakdown": { ...range, by: ["network"], events: 50_000, events_upper: 50_010, rows, unlisted_upper: 10 },
+                "v1/slos": { slos: [slo] },
+                "v1/slos/quick": {
+                  ...range, slo, verdict: "unproven", cut_short: [{ from: 991, to: 992 }],
+                  missing: [{ from: 995, to: 995, reason: "shards", shards: [3, 4] }],
+                  events: sum(3000, 3001), bad_events: sum(1, 2), slow_events: 1, failed_events: 0,
+                  good: sum(0.99933355, 0.99966677), burn: 1 / 3, budget_left: 2 / 3,
+                },
+              };
+              const scripted = fetch;
+              window.fetch = async (url, options) => {
+                if (url.includes("slow")) return new Promise(() => (window.scan = options.signal));
+                const answer = answers[url.split("?")[0]];
+                return answer ? Response.json(answer) : scripted(url, options);
+              };
+              return test.start();
+              """);
+          page.await(
+              "#incidents",
+              "40% of its requests failed, usually 5%.",
+              "70 requests, worth at least 9,007,199,254,740,993 USD. The failed ones were worth 9,100 USD.",
+              "It had at least 1.99K requests a second, usually 20.");
+          page.click("#incidents a[href*=network]");
+          page.await("#split-rows tr.chosen", "visa", "300 – 310", "0.322% – 1.34%", "1 – 4");
+          assertThat(page.fragment()).contains("from=990&to=999");
+          assertThat(page.texts("#split-rows tbody tr")).hasSize(101);
+          page.await("#split-rows .footnote", "50,000 – 50,010", "at most 10 requests");
+          assertThat(page.text("#split-rows")).doesNotContain("exact");
+
+          page.click("#split-keys [data-key=slow]");
+          page.await("#split-rows", "Loading");
+          page.click("#split-keys [data-key=slow]");
+          page.await("#split-rows", "Show all 150 rows");
+          await(page, "scan.aborted", "true");
+          page.click("#split-rows button");
+          eventually(() -> assertThat(page.texts("#split-rows tbody tr")).hasSize(150));
+
+          page.press("5");
+          page.await(".standing", "Unproven", "66.6%", "0.334×", "99.9333% – 99.9667%");
+          page.await(".doubts", "shards 3–4", "2 windows cut short");
+          page.photograph("unproven");
+        });
+  }
+
   private static void onAPage(Story story) throws Exception {
     HttpServer files =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -159,6 +159,7 @@ class OpenApiIT {
       caller.call(400, "GET", path);
     }
     assertThat(caller.until(200, "GET", "/v1/slos/quick?step=8&" + range)).contains("unproven");
+    assertThat(caller.until(200, "GET", "/v1/labels?" + range)).contains("keys");
     // No view fits, and a token that may only read may not scan.
     assertThat(caller.until(403, "GET", "/v1/breakdown?by=merchant&" + range)).contains("view add");
     caller.until(404, "GET", "/v1/windows/" + (window + 100_000));

@@ -82,10 +82,13 @@ const isNamed = ({ labels }, by, name) => name !== null && by.every((key) => `,$
 /** @type {(answer: Breakdown) => string} */
 function accuracyOf(answer) {
   if (!isWhole(answer)) return "The figures and their bounds cover only the requests that are included.";
-  const areExact = answer.rows.every(({ events, amounts }) =>
-    [events, ...amounts.map(({ sum }) => sum)].every(({ lower, upper }) => lower === upper),
+  const areExact = answer.rows.every(
+    ({ events, amounts, unlisted_unit_upper }) =>
+      unlisted_unit_upper === "0" && [events, ...amounts.map(({ sum }) => sum)].every(({ lower, upper }) => lower === upper),
   );
-  return `${areExact ? "Counts and sums are exact. " : ""}Each true figure lies within its interval.`;
+  return areExact
+    ? "Counts and sums are exact, and each percentile lies within its interval."
+    : "Each figure lies within its interval. Amounts leave out any request that came late.";
 }
 
 /** @type {(answer: Breakdown) => unknown[]} */
