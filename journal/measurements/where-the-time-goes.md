@@ -123,3 +123,8 @@ The replay had each of the 18.5 billion acknowledged events once, in its receipt
 3. **Packets.** Each batch still takes more than two, and a machine's six or seven logs each send their own.
 4. **The close is a burst** in which 2,500 sources send at once. Senders that spread their last batch over the 100 ms before the end would leave only a watermark for the burst.
 5. **The compilers** take 0.2 to 0.5 cores in the closes of the first minute and a half.
+
+## With longer intervals and snapshots
+
+[Ten machines](ten-machines.md) now carry the target's rate for each with half of their cores idle. Does the tail of forty still hold a second at 112 and 150 M/s, and do the collector's pauses matter to it?
+Half of the servers get a heap of 4 GB for that. A VM is replaced if `scripts/scaling/fitness` calls it unfit.
