@@ -45,7 +45,8 @@ def event(incident: str) -> dict[str, Any]:
 
 
 def serve(seconds: float, incident: str = "") -> list[dict[str, Any]]:
-    began, shown = time.time(), {}
+    began = time.time()
+    shown: dict[tuple[str, str], dict[str, Any]] = {}
     for tick in range(1, int(4 * seconds)):
         call("/v1/events", {"source": "api", "session": session, "sequence": next(sequence), "labels": {"version": "v41"},
                             "events": [event(incident) for _ in range(RATE // 4)]})

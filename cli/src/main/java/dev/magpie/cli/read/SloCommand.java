@@ -32,8 +32,8 @@ import picocli.CommandLine.Parameters;
       SloCommand.Remove.class
     },
     footer = {
-      "  magpie slo set checkout --where endpoint=/charges --under 300ms --target 99.9%%",
-      "  magpie slo show checkout"
+      "  magpie slo set pay --where endpoint=/charges --under 300ms --target 99.9%%",
+      "  magpie slo show pay"
     })
 @SuppressWarnings("NullAway.Init")
 public final class SloCommand {
@@ -165,7 +165,7 @@ public final class SloCommand {
   @Command(
       name = "remove",
       description = "Stops counting an objective.",
-      footer = "  magpie slo remove checkout")
+      footer = "  magpie slo remove pay")
   static final class Remove implements Callable<Integer> {
     @Mixin private JsonOption json;
     @Mixin private UrlOption url;
