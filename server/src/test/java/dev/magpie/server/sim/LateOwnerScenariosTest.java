@@ -14,6 +14,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.MachineRing;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.failover.placement.Placement;
 import dev.magpie.server.failover.takeover.FailoverController;
@@ -215,7 +216,7 @@ class LateOwnerScenariosTest {
     world.hosts.forEach(host -> host.groupBytesPerMs = slow.contains(host) ? 13 : 39);
     assertCompleteFor(world, 26_000, FRESH_MS);
     assertThat(slow).allMatch(host -> world.logsServedBy(host) <= 3);
-    assertThatNoOwnerIsLateFor(world, 40_000, PROMPT_MS, 1);
+    assertThatNoOwnerIsLateFor(world, 40_000, PROMPT_MS, 0);
   }
 
   /** A log takes a fifth of each machine, and then 30% of a slow one and 10% of a fast one. */
@@ -301,6 +302,19 @@ class LateOwnerScenariosTest {
     world.hosts.stream()
         .filter(host -> host.equals(first) || next.subList(0, 2).contains(host.id))
         .forEach(host -> host.groupBytesPerMs = BYTES_PER_MS / 4);
+    assertOnTime(world, 4);
+  }
+
+  /** As after a step in the rate. The partners of most of them have no room either. */
+  @RepeatedTest(1)
+  void eightSlowNeighboursOfTwentyFourGiveLogsToMachinesFarAway() {
+    Simulation world = loaded(15, 24, 96);
+    List<String> slow =
+        new MachineRing(world.metadata.truth())
+            .machines().stream().limit(8).map(MachineRing.Machine::name).toList();
+    world.hosts.stream()
+        .filter(host -> slow.contains(host.member.machine()))
+        .forEach(host -> host.groupBytesPerMs /= 4);
     assertOnTime(world, 4);
   }
 

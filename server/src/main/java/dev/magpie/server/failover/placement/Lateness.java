@@ -1,5 +1,7 @@
 package dev.magpie.server.failover.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import dev.magpie.server.Context;
 import dev.magpie.server.Steps;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * How long this node makes batches wait and how late its parts come, compared with its partners.
@@ -65,9 +68,6 @@ public final class Lateness {
   /** With such a wait a node has been full for a second and a half. */
   private static final long LATE_MS = 125;
 
-  /** In this part of a window, a busy machine is full from the close and may yet be on time. */
-  private static final double CLOSE = 0.25;
-
   /** A healthy node that is half full has a longer probe only once or twice at a window's close. */
   private static final long SHORT_MS = 30;
 
@@ -101,6 +101,8 @@ public final class Lateness {
   private final Map<String, Heard> heard = new HashMap<>();
   private final Set<String> asking = new HashSet<>();
   private List<Member> partners = List.of();
+  // Those, and the nodes that are likeliest to have room.
+  private List<Member> others = List.of();
   private long groups;
   private long probeCount;
   private long quickProbes;
@@ -148,8 +150,9 @@ public final class Lateness {
             });
   }
 
-  void setPlace(List<Member> newPartners, long ownGroups) {
+  void setPlace(List<Member> newPartners, List<Member> roomiest, long ownGroups) {
     partners = newPartners;
+    others = Stream.concat(partners.stream(), roomiest.stream()).distinct().toList();
     groups = ownGroups;
   }
 
@@ -185,9 +188,11 @@ public final class Lateness {
       probe();
     }
     if (waitMs() >= LATE_MS) {
-      partners.forEach(this::ask);
-    } else if (nowMs - busyMs <= FRESH_MS && !partners.isEmpty()) {
-      ask(partners.get(Math.floorMod(turn++, partners.size())));
+      others.forEach(this::ask);
+    } else if (nowMs - busyMs <= FRESH_MS && !others.isEmpty()) {
+      // The partners of a node on trial may be as slow as it is, and without logs it may have none.
+      List<Member> inTurn = onTrial || partners.isEmpty() ? others : partners;
+      ask(inTurn.get(Math.floorMod(turn++, inTurn.size())));
     }
   }
 
@@ -228,9 +233,7 @@ public final class Lateness {
   private void noteProbe(long threadsMs) {
     probing = false;
     long ms = threadsMs + heard.values().stream().mapToLong(Heard::linkMs).min().orElse(0);
-    long sinceEndMs = context.timeMs() - context.layout().endOf(closing);
-    boolean atTheClose = sinceEndMs < CLOSE * context.layout().windowMs();
-    probes[(int) (probeCount++ % PROBES)] = Math.min(MOST_MS, ms) / (atTheClose ? 2 : 1);
+    probes[(int) (probeCount++ % PROBES)] = Math.min(MOST_MS, ms);
     sinceResult.accept(ms);
     quickProbes = ms < SHORT_MS ? quickProbes + 1 : 0;
     heldMs += ms < SHORT_MS ? 0 : Math.min(ms, LATE_PARTS_MS / 4);
@@ -288,10 +291,9 @@ public final class Lateness {
     if (waitMs() < LATE_MS && !resultIsNew) {
       return false;
     }
-    long prompt = partners.stream().filter(this::isPrompt).count();
-    // One late close is less evidence than a wait that lasts, and needs more than half.
-    int half = (partners.size() + (waitMs() < LATE_MS ? 2 : 1)) / 2;
-    return prompt >= Math.max(half, partners.size() > 1 ? 2 : 1) && !hasOwnSurge();
+    // One late close is less evidence than a wait that lasts, and needs most of its partners.
+    int needed = waitMs() < LATE_MS ? 1 + partners.size() / 2 : Math.min(2, others.size());
+    return others.stream().filter(this::isPrompt).count() >= needed && !hasOwnSurge();
   }
 
   /** Another machine would do no better with it, and it may pass. */
@@ -314,9 +316,11 @@ public final class Lateness {
             && its.partsMs + Math.max(its.partsMs, LATE_PARTS_MS) <= partsMs);
   }
 
-  boolean wouldTake(Member partner) {
-    Heard one = heard.get(partner.id());
-    return one != null && one.report.takes && isPrompt(partner);
+  /** The nodes that are prompt beside this one, and would take a log of it. */
+  List<Member> takers() {
+    return others.stream()
+        .filter(node -> isPrompt(node) && requireNonNull(heard.get(node.id())).report.takes)
+        .toList();
   }
 
   /** For the log. */
@@ -331,6 +335,9 @@ public final class Lateness {
    * probes would be hardly slower than those of half of its partners, with so many times its work.
    */
   boolean endTrial(double growth) {
+    if (probing) {
+      sinceResult.accept(loop.nowMs() - probedMs);
+    }
     last = new Trial((long) sinceResult.getAverage(), Math.max(0, sinceResult.getMax()));
     sinceResult = new LongSummaryStatistics();
     Steps.note(context, "probed", last);

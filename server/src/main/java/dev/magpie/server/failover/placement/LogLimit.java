@@ -7,10 +7,12 @@ import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,14 +35,18 @@ public final class LogLimit {
   /** A heavy log is first excused as a surge, and may then take a few closes to show. */
   private static final long INHERITED_MS = 60_000;
 
-  private static final int NODES_FOR_ONE_LIMIT = 8;
+  /** Of one processor. A neighbour that takes the rest does not delay a node without work. */
+  private static final double FAST_ENOUGH = 0.3;
 
-  /** The time that standbys get to take the logs, before the node is judged again. */
+  /** The time that heirs get to take the logs, before the node is judged again. */
   private static final long HAND_OVER_MS = 3000;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Context context;
   private final Loop loop;
   private final Lateness lateness;
+  private final Processors processors;
   private final List<String> logs;
   private final long firstPauseMs;
   // The logs that it is giving away, and to whom.
@@ -53,16 +59,16 @@ public final class LogLimit {
   private int doublings;
   private boolean wasLate;
   private boolean raisedSinceCut;
-  private long cutMs = Long.MIN_VALUE / 2;
-  private long gainedMs;
+  private long cutMs = NEVER;
   private long troubledMs;
   private long judgedMs;
 
   public LogLimit(
-      Context context, Loop loop, FailoverSettings settings, Lateness lateness, Placement first) {
+      Context context, Loop loop, FailoverSettings settings, Lateness lateness, Processors processors, Placement first) {
     this.context = context;
     this.loop = loop;
     this.lateness = lateness;
+    this.processors = processors;
     this.logs = Context.logsOf(context.layout());
     this.firstPauseMs = settings.memoryMs();
     this.placement = first;
@@ -82,6 +88,20 @@ public final class LogLimit {
   /** Whether it has been late since it last had its share. */
   public boolean wasLate() {
     return wasLate;
+  }
+
+  /** Whether it has given up or lost logs, and has shown no room since. */
+  public boolean isResting() {
+    return cutMs != NEVER && !raisedSinceCut;
+  }
+
+  /** Whether it was paused or cut off, which says nothing of its room. The plan keeps its share. */
+  public boolean wasOnlyAway() {
+    return isResting() && !wasLate;
+  }
+
+  public static long longestPauseMs(FailoverSettings settings) {
+    return settings.memoryMs() << MAX_DOUBLINGS;
   }
 
   /** The logs to offer now, and to whom. */
@@ -104,19 +124,17 @@ public final class LogLimit {
    * Lowers or raises the limit, if that is due.
    *
    * @param ready whether nothing else speaks against more logs
-   * @param full whether its processors are
+   * @param steady whether it has stayed in touch with the cluster lately
    * @param resultIsNew true for a moment after each result, when logs move by the plan
    */
-  public void tick(boolean ready, boolean full, boolean resultIsNew) {
-    lateness.tick(most != null, ready && !full && most == null);
+  public void tick(boolean ready, boolean steady, boolean resultIsNew) {
+    lateness.tick(most != null, ready && !processors.areFull() && most == null);
     if (!surplus.isEmpty()) {
       surplus.keySet().removeIf(log -> !owned.contains(log) || loop.nowMs() - cutMs > HAND_OVER_MS);
       lateness.noteRelief();
     } else if (lateness.isLate(resultIsNew)) {
       troubledMs = loop.nowMs();
-      if (mayCut()) {
-        cut();
-      }
+      cut();
     } else if (most == null && loop.nowMs() - troubledMs > INHERITED_MS) {
       inherited.clear();
     }
@@ -125,46 +143,37 @@ public final class LogLimit {
       judgedMs = loop.nowMs();
       boolean gainsOne = wasLate && !owned.isEmpty() && owned.size() < share();
       if (lateness.endTrial(gainsOne ? 1 + 1.0 / owned.size() : 1) && ready) {
-        raise();
+        if (!isResting()) {
+          raise();
+        } else if (steady && loop.nowMs() - cutMs >= pauseMs()) {
+          loop.after(processors.trySpeed(), this::raiseIfFast, unknown -> raise());
+        }
       }
     }
   }
 
   public void follow(Placement now) {
     placement = now;
-    int before = owned.size();
     owned = logs.stream().filter(log -> isSelf(now.view().ownerOf(log))).toList();
-    gainedMs = owned.size() > before ? loop.nowMs() : gainedMs;
     int groups = owned.size() - (owned.contains(Context.RESULTS_LOG) ? 1 : 0);
-    lateness.setPlace(now.partnersOf(context.self()), groups);
+    lateness.setPlace(now.partnersOf(context.self()), now.roomiestFor(context.self()), groups);
   }
 
   private boolean isSelf(@Nullable Member node) {
     return node != null && node.id().equals(context.self());
   }
 
-  /**
-   * A move costs its heir seconds of work, so one could lead to the next. Hence a node is not late
-   * just after it has gained logs, and only a few nodes have a limit at a time.
-   */
-  private boolean mayCut() {
-    List<Member> nodes = placement.candidates();
-    long limited = nodes.stream().filter(node -> node.mostLogs() != null).count();
-    return most != null
-        || (loop.nowMs() - gainedMs > firstPauseMs
-            && limited < Math.max(2, 1 + (nodes.size() - 1) / NODES_FOR_ONE_LIMIT));
-  }
-
-  /** An heir may have one log beyond its share, or what it would have if two nodes had none. */
-  private boolean hasRoom(Member heir) {
-    long has =
-        placement.view().owners().values().stream()
-            .filter(log -> log.owner().equals(heir.id()))
-            .count();
-    int mostOfAny = Math.max(share() + 1, shareAmong(placement.candidates().size() - 2));
-    // A leader of the voters without logs is kept so, or its failure would take twice as long.
-    return (has > 0 || heir.availability() != Availability.LEADING)
-        && has + Collections.frequency(surplus.values(), heir) < mostOfAny;
+  /** The taker with the fewest logs. Among equals it is the first standby, which follows the log. */
+  private Optional<Member> heirOf(String log) {
+    Optional<Member> next = placement.nextOwnerOf(log);
+    return lateness.takers().stream()
+        // A leader of the voters without logs is kept so, or its failure would take twice as long.
+        .filter(node -> placement.logsOf(node) > 0 || node.availability() != Availability.LEADING)
+        .min(
+            Comparator.comparingInt(
+                    (Member node) ->
+                        placement.logsOf(node) + Collections.frequency(surplus.values(), node))
+                .thenComparing(node -> !next.equals(Optional.of(node))));
   }
 
   /**
@@ -179,14 +188,11 @@ public final class LogLimit {
     }
     for (String log : inTurn) {
       if (2 * surplus.size() < owned.size()) {
-        placement.standbysOf(log).stream()
-            .filter(lateness::wouldTake)
-            .filter(this::hasRoom)
-            .findFirst()
-            .ifPresent(taker -> surplus.put(log, taker));
+        heirOf(log).ifPresent(taker -> surplus.put(log, taker));
       }
     }
     if (!surplus.isEmpty()) {
+      wasLate = true;
       lowerTo(owned.size() - surplus.size());
       LOG.warn(
           "This node is much slower than others, and keeps {} of its {} logs. {}",
@@ -196,10 +202,15 @@ public final class LogLimit {
     }
   }
 
-  /** A node that is very slow loses a log to its standby before it has seen that it is late. */
+  /** Another node has taken a log. A node that is very slow loses one before it has seen that. */
   public void noteLoss() {
-    if (lateness.struggles()) {
-      lowerTo(0);
+    wasLate |= lateness.struggles();
+    lowerTo(0);
+  }
+
+  private void raiseIfFast(double speed) {
+    if (speed >= FAST_ENOUGH && isResting()) {
+      raise();
     }
   }
 
@@ -209,7 +220,6 @@ public final class LogLimit {
       doublings = relapse ? Math.min(doublings + 1, MAX_DOUBLINGS) : 0;
     }
     raisedSinceCut = false;
-    wasLate = true;
     cutMs = loop.nowMs();
     most = most == null ? kept : Math.min(most, kept);
   }
@@ -221,9 +231,9 @@ public final class LogLimit {
             && logs.stream()
                 .anyMatch(
                     log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
-    if (most != null && !awaitsLogs && loop.nowMs() - cutMs >= pauseMs()) {
+    if (most != null && !awaitsLogs) {
       int more = wasLate || most == 0 ? most + 1 : 2 * most;
-      most = most < share() ? Math.min(share(), more) : null;
+      most = most < share() && !wasOnlyAway() ? Math.min(share(), more) : null;
       wasLate &= most != null;
       raisedSinceCut = true;
       LOG.info("This node has room, and takes {} of the logs", most == null ? "its share" : most);
@@ -235,10 +245,6 @@ public final class LogLimit {
   }
 
   private int share() {
-    return shareAmong(placement.candidates().size());
-  }
-
-  private int shareAmong(int nodes) {
-    return 1 + (logs.size() - 1) / Math.max(1, nodes);
+    return 1 + (logs.size() - 1) / Math.max(1, placement.candidates().size());
   }
 }

@@ -233,9 +233,9 @@ final class FailureDetector {
         .orElse(0);
   }
 
-  /** Whether this node has been in touch with the cluster throughout that time. */
-  boolean isSteadyFor(long ms) {
-    return loop.nowMs() - unsteadyMs >= ms;
+  /** Whether this node has been in touch with the cluster for most of the time that it remembers. */
+  boolean isSteady() {
+    return loop.nowMs() - unsteadyMs >= settings.memoryMs() * 3 / 4;
   }
 
   /**
@@ -298,8 +298,9 @@ final class FailureDetector {
     long witnessedMs = Math.min(silenceMs, heardMostMs + settings.heartbeatMs() - peer.heardMs);
     long excusedMs = Math.max(settings.longestStepMs(), MARGIN * usualStallMs());
     long stalledMs = state == null ? 0 : ownStall.sinceOutage(state.stalledMs());
-    return (hasSession(owner) ? ownDelay.sinceOutage(Math.max(0, witnessedMs)) : silenceMs)
-        + Math.max(0, stalledMs - excusedMs);
+    return Math.max(
+        hasSession(owner) ? ownDelay.sinceOutage(Math.max(0, witnessedMs)) : silenceMs,
+        stalledMs - excusedMs);
   }
 
   /**

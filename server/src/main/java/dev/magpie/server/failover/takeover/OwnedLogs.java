@@ -4,6 +4,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Ownership;
 import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.placement.LogLimit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -105,9 +106,9 @@ final class OwnedLogs {
     unservedEpochs.put(log, epoch);
   }
 
-  /** It looks back beyond the longest probation, after which a log goes back to its last owner. */
+  /** It looks back beyond the longest pause of a limit, after which a log goes back to its last owner. */
   boolean wasSlowToOpen() {
-    return loop.nowMs() - slowToOpenMs < 2 * Probation.longestMs(settings);
+    return loop.nowMs() - slowToOpenMs < 2 * LogLimit.longestPauseMs(settings);
   }
 
   void noteOffer(String log, String node) {

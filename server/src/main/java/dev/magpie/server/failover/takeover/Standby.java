@@ -136,18 +136,8 @@ final class Standby {
 
   /** The claim that began the epoch was itself a sign of life. */
   private long lagMs() {
-    long lagMs = Math.max(detector.lagMs(owner, log, epoch) - doubtMs(), holdLagMs());
+    long lagMs = Math.max(detector.lagMs(owner, log, epoch), holdLagMs());
     return Math.min(lagMs, loop.nowMs() - sinceMs);
-  }
-
-  /**
-   * A stall is taken to have lasted since the owner was last heard, so one late heartbeat makes it
-   * seem longer. In a long backlog there is time to await the next.
-   */
-  private long doubtMs() {
-    LogState heard = detector.stateOf(owner, log, epoch);
-    boolean stalls = heard != null && heard.stalledMs() > settings.longestStepMs();
-    return stalls && isLateAnyway() ? settings.heartbeatMs() : 0;
   }
 
   /**
