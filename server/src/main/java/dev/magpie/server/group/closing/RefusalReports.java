@@ -6,7 +6,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.group.senders.SenderRoster;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the groups whose events this node has answered with 429 or 503, or too late, so that their
- * windows can say what they lack. It tells a group again until the present owner has heard.
+ * windows can say what they lack. It tells a group again until the present owner has heard, and then only what is new.
  * Thread-safe.
  */
 public final class RefusalReports {
@@ -54,15 +54,19 @@ public final class RefusalReports {
   public record Report(int group, String node, List<Refusals> refusals)
       implements Peers.Request<Noted> {}
 
-  private record Count(Refusals refusals, long inLastWindow, int firstGroup, int lastGroup) {}
+  private record Count(
+      Refusals refusals, long inLastWindow, int firstGroup, int lastGroup, long serial) {}
 
   private final Context context;
   private final Layout layout;
   private final Loop loop;
   private final Map<Sender, Count> counts = new LinkedHashMap<>();
   private final Set<BatchId> counted = new HashSet<>();
-  // For each group, the epoch of the owner that has been told all.
+  // For each group, the epoch of the owner that has been told all but the news since the last tick.
   private final long[] toldEpochs;
+  private final BitSet haveNews = new BitSet();
+  private long serial;
+  private long toldSerial;
   private long countedWindow;
 
   public RefusalReports(Context context, Loop loop) {
@@ -109,8 +113,8 @@ public final class RefusalReports {
     int firstGroup = id == null ? 0 : layout.groupOf(rowStart);
     int lastGroup =
         id == null ? layout.groups() - 1 : layout.groupOf(rowStart + layout.columns() - 1);
-    counts.put(sender, new Count(refusals, inWindow, firstGroup, lastGroup));
-    Arrays.fill(toldEpochs, firstGroup, lastGroup + 1, UNTOLD);
+    counts.put(sender, new Count(refusals, inWindow, firstGroup, lastGroup, ++serial));
+    haveNews.set(firstGroup, lastGroup + 1);
   }
 
   private synchronized void tick() {
@@ -122,17 +126,22 @@ public final class RefusalReports {
     loop.schedule(TICK_MS, this::tick);
     for (int group = 0; group < toldEpochs.length; group++) {
       long epoch = context.directory().view().epochOf(Context.groupLog(group));
-      if (toldEpochs[group] != epoch) {
+      if (toldEpochs[group] != epoch || haveNews.get(group)) {
+        long knownSerial = toldEpochs[group] == epoch ? toldSerial : 0;
         toldEpochs[group] = epoch;
-        tell(group);
+        tell(group, knownSerial);
       }
     }
+    haveNews.clear();
+    toldSerial = serial;
   }
 
-  private void tell(int group) {
+  /** Unknown senders are in every report, since the group keeps only the last one's. */
+  private void tell(int group, long knownSerial) {
     List<Refusals> its =
         counts.values().stream()
             .filter(count -> count.firstGroup <= group && group <= count.lastGroup)
+            .filter(count -> count.serial > knownSerial || count.refusals.sender.isUnknown())
             .map(Count::refusals)
             .toList();
     if (!its.isEmpty()) {
