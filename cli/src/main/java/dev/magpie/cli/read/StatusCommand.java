@@ -14,6 +14,7 @@ import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -39,6 +40,11 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init")
 public final class StatusCommand implements Callable<Integer> {
+  /** Logs move in a healthy cluster too, as to a node that has restarted. A move takes less. */
+  private static final Duration MOVE = Duration.ofSeconds(2);
+
+  private static final long PAUSE_MS = 100;
+
   @Spec private CommandSpec spec;
   @Mixin private UrlOption url;
 
@@ -48,10 +54,16 @@ public final class StatusCommand implements Callable<Integer> {
   private boolean json;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    byte[] answer = url.named().readOnce(node -> node.get("/v1/status"));
+    long untilNanos = System.nanoTime() + MOVE.toNanos();
+    byte[] answer = ask();
     ClusterStatus status = Json.read(answer, ClusterStatus.class);
+    while (mayOnlyBeMoving(status) && System.nanoTime() - untilNanos < 0) {
+      Thread.sleep(PAUSE_MS);
+      answer = ask();
+      status = Json.read(answer, ClusterStatus.class);
+    }
     if (json) {
       out.println(TextTable.printableJson(new String(answer, UTF_8).strip()));
     } else {
@@ -59,6 +71,14 @@ public final class StatusCommand implements Callable<Integer> {
     }
     out.flush();
     return status.ready() ? 0 : 1;
+  }
+
+  private byte[] ask() throws IOException {
+    return url.named().readOnce(node -> node.get("/v1/status"));
+  }
+
+  private static boolean mayOnlyBeMoving(ClusterStatus status) {
+    return !status.ready() && status.nodes().stream().allMatch(ClusterStatus.Node::up);
   }
 
   static void print(ClusterStatus status, PrintWriter out) {
