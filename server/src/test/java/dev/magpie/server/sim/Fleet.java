@@ -15,7 +15,7 @@ final class Fleet {
 
   final class Sender {
     final Source source;
-    private final long gapMs;
+    long gapMs;
     private long nextEventMs;
 
     /** For how long it is held up at each window's end. */

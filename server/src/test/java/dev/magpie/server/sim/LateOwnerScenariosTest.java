@@ -374,6 +374,39 @@ class LateOwnerScenariosTest {
         .isBetween(owners, 2 * owners + (40 << 14));
   }
 
+  /**
+   * As on virtual machines at 112 million events a second, the group has 440,000 and its entries are
+   * slow. Its senders all stay with its former owner.
+   */
+  @Test
+  void amongFortyNodesAMoveShortlyBeforeTheCloseDelaysNoResult() {
+    Simulation world = new Simulation(new Scheduler(16, line -> {}), planOf(40, 4));
+    Seeds.silenceNodes();
+    world.readers.asksForReplays = false;
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    String log = Context.groupLog(0);
+    Host owner = world.ownerOf(log);
+    Fleet fleet = new Fleet(world);
+    for (int sender = 0; sender < 440; sender++) {
+      fleet.addTo(0, 1000).source.waitWhileHeldAt(owner);
+    }
+    world.scheduler.runFor(3 * WINDOW_MS - world.scheduler.timeOfDayMs() % WINDOW_MS - 3000);
+    fleet.senders.forEach(sender -> sender.gapMs = 1);
+    world.scheduler.runFor(1000);
+    Host heir = world.hosts.stream().filter(host -> world.logsServedBy(host) == 0).findAny().get();
+    heir.logDelayMs = 100;
+    world.scheduler.after(300, () -> heir.slowLogs.lastFor(FOR_GOOD_MS));
+    requireNonNull(heir.core())
+        .context()
+        .directory()
+        .claim(log, world.metadata.truth().epochOf(log));
+    world.scheduler.after(2100, () -> fleet.senders.forEach(sender -> sender.gapMs = 1000));
+    List<Model.Published> results = resultsWithin(world, WINDOW_MS);
+    assertThat(results).hasSize(1).allMatch(one -> one.lateMs() <= 500);
+    assertThat(results.get(0).result().redatedEvents()).isZero();
+  }
+
   /** A node that has shown room may earn a log back, so a few moves may be allowed. */
   private static void assertThatNoOwnerIsLateFor(
       Simulation world, long ms, long resultsMs, int moves) {

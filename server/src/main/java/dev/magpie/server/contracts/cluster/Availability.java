@@ -4,8 +4,8 @@ package dev.magpie.server.contracts.cluster;
 public enum Availability {
   READY,
   /**
-   * Its code is still cold, it is on probation, or it takes fewer logs than others. It keeps its
-   * logs, but stands by last.
+   * Its code is still cold, it has lately lost a log, or it takes fewer logs than others. It keeps
+   * its logs, but stands by last.
    */
   UNREADY,
   /** It leads the voters, so its failure would hold up the takeover of its own logs. */

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * How long this node makes batches wait and how late its parts come, compared with its partners.
+ * How long this node makes batches wait and how late its parts come, compared with other nodes.
  * Belongs to the controller's loop, except where it says.
  *
  * <p>A probe goes the way of a batch: through the threads of the port and of the groups, and over
@@ -279,8 +279,8 @@ public final class Lateness {
   }
 
   /**
-   * Whether half of its partners are prompt beside it: two at least, unless it has only one. So
-   * nodes that are all equally overloaded move nothing.
+   * Whether two other nodes are prompt beside it, or the only one. So nodes that are all equally
+   * overloaded move nothing.
    */
   boolean isLate(boolean resultIsNew) {
     // The mean outlasts its cause by a second.
@@ -332,7 +332,7 @@ public final class Lateness {
 
   /**
    * To be called after a result. It tells whether the node has shown room since the last: its
-   * probes would be hardly slower than those of half of its partners, with so many times its work.
+   * probes would be hardly slower than those of half of those asked, with so many times its work.
    */
   boolean endTrial(double growth) {
     if (probing) {

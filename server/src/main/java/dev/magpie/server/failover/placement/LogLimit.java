@@ -20,9 +20,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How many logs this node takes. It works as TCP's window does. A node that is late gives half of
- * its logs to their standbys at once, and again if that was not enough. After a pause, each window
- * in which it has shown room earns it one more, until it has its share. A node that joins a running
- * cluster begins at none and doubles them. Belongs to the controller's loop.
+ * its logs to the roomiest nodes at once, and again if that was not enough. After a pause, each
+ * window in which it has shown room earns it one more, until it has its share. A node that loses a
+ * log takes none until it has done the same. A node that joins a running cluster begins at none and
+ * doubles them. Belongs to the controller's loop.
  */
 public final class LogLimit {
   private static final Logger LOG = LoggerFactory.getLogger(LogLimit.class);
@@ -64,7 +65,12 @@ public final class LogLimit {
   private long judgedMs;
 
   public LogLimit(
-      Context context, Loop loop, FailoverSettings settings, Lateness lateness, Processors processors, Placement first) {
+      Context context,
+      Loop loop,
+      FailoverSettings settings,
+      Lateness lateness,
+      Processors processors,
+      Placement first) {
     this.context = context;
     this.loop = loop;
     this.lateness = lateness;
@@ -146,7 +152,7 @@ public final class LogLimit {
         if (!isResting()) {
           raise();
         } else if (steady && loop.nowMs() - cutMs >= pauseMs()) {
-          loop.after(processors.trySpeed(), this::raiseIfFast, unknown -> raise());
+          loop.after(processors.trySpeed(), this::raiseIfFast, unknown -> raiseIfFast(1));
         }
       }
     }
@@ -163,7 +169,9 @@ public final class LogLimit {
     return node != null && node.id().equals(context.self());
   }
 
-  /** The taker with the fewest logs. Among equals it is the first standby, which follows the log. */
+  /**
+   * The taker with the fewest logs. Among equals it is the first standby, which follows the log.
+   */
   private Optional<Member> heirOf(String log) {
     Optional<Member> next = placement.nextOwnerOf(log);
     return lateness.takers().stream()

@@ -233,7 +233,9 @@ final class FailureDetector {
         .orElse(0);
   }
 
-  /** Whether this node has been in touch with the cluster for most of the time that it remembers. */
+  /**
+   * Whether this node has been in touch with the cluster for most of the time that it remembers.
+   */
   boolean isSteady() {
     return loop.nowMs() - unsteadyMs >= settings.memoryMs() * 3 / 4;
   }

@@ -106,7 +106,10 @@ final class OwnedLogs {
     unservedEpochs.put(log, epoch);
   }
 
-  /** It looks back beyond the longest pause of a limit, after which a log goes back to its last owner. */
+  /**
+   * It looks back beyond the longest pause of a limit, after which a log goes back to its last
+   * owner.
+   */
   boolean wasSlowToOpen() {
     return loop.nowMs() - slowToOpenMs < 2 * LogLimit.longestPauseMs(settings);
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the groups whose events this node has answered with 429 or 503, or too late, so that their
- * windows can say what they lack. It tells a group again until the present owner has heard, and then only what is new.
- * Thread-safe.
+ * windows can say what they lack. It tells a group again until the present owner has heard, and
+ * then only what is new. Thread-safe.
  */
 public final class RefusalReports {
   /** The source of a request that was refused before it was read. */
