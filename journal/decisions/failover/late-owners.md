@@ -1,6 +1,6 @@
 # Work follows capacity
 
-Status: in force. A node that finds itself late gives half of its logs to their standbys, and earns them back one window at a time.
+Status: in force, but [the choice of heirs, four rules against a cascade and the division of credit have changed](cheap-moves.md). A node that finds itself late gives half of its logs away, and earns them back one window at a time.
 
 ## The problem
 
@@ -110,6 +110,6 @@ In the simulation they hold 1.5 s for the first window and 1 s after it, with un
 
 - The plan does not know which logs are heavy. With very uneven groups, evening out can bring two hot ones together again, until that node is late.
 - A move within seconds of a close seems to make that group wait for its senders. A late node does not yet avoid those seconds.
-- It takes about 380 lines more than what it replaced. `Probation` now overlaps with the limit, and could go.
+- It takes about 380 lines more than what it replaced.
 - A machine that stays slow is tried again after 12 s, and then ever more seldom. A hog does not show on a node without work, so a try costs two moves.
 - A node without logs measures itself only while a partner asks, and never announces a limit. So a slow idle node can be a first standby.

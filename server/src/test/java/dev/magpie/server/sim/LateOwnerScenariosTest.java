@@ -375,8 +375,8 @@ class LateOwnerScenariosTest {
   }
 
   /**
-   * As on virtual machines at 112 million events a second, the group has 440,000 and its entries are
-   * slow. Its senders all stay with its former owner.
+   * As on virtual machines at 112 million events a second, the group has 440,000 and its entries
+   * are slow. Its senders all stay with its former owner.
    */
   @Test
   void amongFortyNodesAMoveShortlyBeforeTheCloseDelaysNoResult() {
