@@ -187,6 +187,7 @@ public final class Lateness {
     } else if (!probing) {
       probe();
     }
+    longSinceMs = waitMs() < LATE_MS ? Long.MAX_VALUE : Math.min(longSinceMs, nowMs);
     if (waitMs() >= LATE_MS) {
       others.forEach(this::ask);
     } else if (nowMs - busyMs <= FRESH_MS && !others.isEmpty()) {
@@ -237,7 +238,6 @@ public final class Lateness {
     sinceResult.accept(ms);
     quickProbes = ms < SHORT_MS ? quickProbes + 1 : 0;
     heldMs += ms < SHORT_MS ? 0 : Math.min(ms, LATE_PARTS_MS / 4);
-    longSinceMs = waitMs() < LATE_MS ? Long.MAX_VALUE : Math.min(longSinceMs, loop.nowMs());
   }
 
   private void ask(Member partner) {
@@ -256,8 +256,13 @@ public final class Lateness {
     }
   }
 
+  /**
+   * A probe under way counts already. On a node that falls behind, each takes longer than the last.
+   */
   private long waitMs() {
-    return LongStream.of(probes).sum() / PROBES;
+    long underWayMs = probing ? Math.min(MOST_MS, loop.nowMs() - probedMs) : 0;
+    long oldestMs = probes[(int) (probeCount % PROBES)];
+    return (LongStream.of(probes).sum() + Math.max(0, underWayMs - oldestMs)) / PROBES;
   }
 
   /** Whether more than one stall has held its probes up lately, counting one that goes on. */
@@ -333,17 +338,20 @@ public final class Lateness {
   /**
    * To be called after a result. It tells whether the node has shown room since the last: its
    * probes would be hardly slower than those of half of those asked, with so many times its work.
+   * For more work that must hold twice in a row, since a node that is nearly full has good windows.
    */
   boolean endTrial(double growth) {
     if (probing) {
       sinceResult.accept(loop.nowMs() - probedMs);
     }
+    Trial before = last;
     last = new Trial((long) sinceResult.getAverage(), Math.max(0, sinceResult.getMax()));
     sinceResult = new LongSummaryStatistics();
     Steps.note(context, "probed", last);
     long alike =
         heard.values().stream()
             .filter(one -> last.isHardlyWorseThan(one.report.last, growth))
+            .filter(one -> growth == 1 || before.isHardlyWorseThan(one.report.last, growth))
             .count();
     return 2 * alike >= heard.size();
   }

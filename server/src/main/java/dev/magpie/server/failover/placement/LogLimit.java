@@ -148,7 +148,7 @@ public final class LogLimit {
     if (resultIsNew && loop.nowMs() - judgedMs >= context.layout().windowMs() / 2) {
       judgedMs = loop.nowMs();
       boolean gainsOne = wasLate && !owned.isEmpty() && owned.size() < share();
-      if (lateness.endTrial(gainsOne ? 1 + 1.0 / owned.size() : 1) && ready) {
+      if (lateness.endTrial(gainsOne ? 1 + 1.0 / owned.size() : 1) && (ready || wasOnlyAway())) {
         if (!isResting()) {
           raise();
         } else if (steady && loop.nowMs() - cutMs >= pauseMs()) {

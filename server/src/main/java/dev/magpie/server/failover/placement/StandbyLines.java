@@ -101,13 +101,15 @@ final class StandbyLines {
 
   /**
    * The candidates of the owner's machine, of the nearest others, and of the nearest in other
-   * zones, by machine. With three zones or more, the last two are the same.
+   * zones, by machine. With three zones or more, the last two are the same. Machines with a limit
+   * stand by last, so further ones share a dead owner's logs in their place.
    */
   private List<List<Member>> partnersOf(Member owner) {
     String zone = Objects.toString(owner.zone(), "");
     return Stream.of(
             Stream.of(owner.machine()).filter(candidatesByMachine::containsKey),
             nearest(owner, any -> true),
+            nearest(owner, other -> hasNoLimit(other.name())),
             nearest(owner, other -> !zoned || !other.zone().equals(zone)))
         .flatMap(names -> names)
         .distinct()
@@ -125,6 +127,11 @@ final class StandbyLines {
         .map(Machine::name)
         .filter(candidatesByMachine::containsKey)
         .limit(MachineRing.PARTNERS);
+  }
+
+  private boolean hasNoLimit(String machine) {
+    return candidatesByMachine.getOrDefault(machine, List.of()).stream()
+        .anyMatch(node -> node.mostLogs() == null);
   }
 
   /** The least loaded first. */

@@ -62,6 +62,23 @@ class PlacementTest {
   }
 
   @Test
+  void furtherMachinesStandInForPartnersWithALimit() {
+    join("a", "b", "c", "d", "e", "f", "g", "h", "i", "j");
+    settle();
+    LOGS.subList(0, 8).forEach(log -> owners.put(log, new Ownership("a", 2)));
+    List<String> slow = placement().partnersOf("a").stream().map(Member::id).limit(2).toList();
+    slow.forEach(id -> limit(id, 1));
+
+    List<String> heirs =
+        LOGS.stream()
+            .filter(log -> ownerOf(log).equals("a"))
+            .map(log -> placement().standbysOf(log).get(0).id())
+            .distinct()
+            .toList();
+    assertThat(heirs).hasSize(4).doesNotContainAnyElementsOf(slow);
+  }
+
+  @Test
   void standbysAreSpreadWhicheverLogsANodeHas() {
     join("a", "b", "c", "d", "e");
     for (int i = 0; i < LOGS.size(); i++) {
