@@ -41,6 +41,12 @@ The scenario of forty rough machines made 16 moves, of 30 that it allows. In a n
 - **A trial against partners alone was wrong.** A slow node that was 80% full earned a third log, since its partners were as slow, and that result took 2.1 s. A node without logs may have no partners, and passed unseen. Trials now include the roomiest nodes.
 - **Takers with probes of up to 62 ms,** in place of 30, made clusters that were all overloaded move 15 to 19 logs. Dropped.
 
+Three more changes came from later runs:
+
+- **A probe counts while it is under way.** On a node with twice the load that it can carry, each probe takes twice as long as the last, and six seeds shed only after 2.9 to 4.9 s. The scenario's own seed now sheds after 2.55 s, and had failed its 3 s.
+- **A late node earns a log back after two good windows in a row.** One that was 60% full passed once in thirteen by luck.
+- **Further machines stand in for partners with a limit.** On ten real machines, two of a dead owner's four partners had one. The others took four logs each, and the result 3.7 s. Such a stand-in has no copy of the log, and what that costs was not measured.
+
 ## Probation is the limit
 
 A node that loses a log now has a limit of none, with the limit's pause and trial. The check of its links and of its share of a processor moved there, with one trial of speed where there were three. The pause can now double to 13 minutes, and not only to 96 s.
@@ -60,10 +66,12 @@ Four one-core nodes had 3 M events a second from 1,500 sources, and one owner ra
 |---|--:|---|
 | Before | 0.35 | 2.02, 0.62, 0.47, 0.42 |
 | The first version of this | 0.5 | 0.99, 0.90, 0.84, 0.89 |
+| This | 0.7 | 0.44, 0.41, 0.56 |
 | This | 0.35 | 1.15, 0.69, 0.37 |
 | This | 0.2 | 0.72, 0.52, 0.58 |
+| This | 0.1 | 0.49, 0.47, 0.54 |
 
-In the first, the slow node kept up until the close, which needs about three times as long on a third of a core. It then fell silent, and standbys took its logs.
+Those runs came before the last three changes to shedding above. In the first, the slow node kept up until the close, which needs about three times as long on a third of a core. It then fell silent, and standbys took its logs.
 Five such nodes at 5 M events a second could not be measured, since the senders had only three cores and fell 29 s behind.
 
 ## What is left
@@ -71,5 +79,6 @@ Five such nodes at 5 M events a second could not be measured, since the senders 
 - Standbys still take a live owner's logs after 400 ms of silence, whatever their own load. Such an heir now sheds again if it is late.
 - A node that is slow but keeps up between closes shows that only at a close.
 - The plan may move a log just as a window ends, if the last result was nearly a window late. With windows of one second, one rolling restart of 1,500 had a result after 1.55 s for that.
+- A late node gives up half of its logs, even if one would do. Two scenarios demand half.
 - The publisher's machine has as many groups as any other.
 - Hot groups that have parted may still see one move, when their old owner earns a light log back.
