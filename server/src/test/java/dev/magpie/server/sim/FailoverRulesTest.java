@@ -428,7 +428,7 @@ class FailoverRulesTest {
             "false"),
         new Rule(
             "an unready node declines offers",
-            "Failover.anUnreadyNodeWithout",
+            "LateOwner.aColdNode",
             CONTROLLER,
             "isReady() && isTargetOf",
             "isTargetOf"),

@@ -305,6 +305,18 @@ class LateOwnerScenariosTest {
     assertOnTime(world, 4);
   }
 
+  @RepeatedTest(1)
+  void aColdNodeThatHasNoLimitDeclinesItsShareOfADeadNodesLogs() {
+    Simulation world = loaded(17, 4, 16);
+    Host cold = world.hosts.get(0);
+    int before = world.logsServedBy(cold);
+    cold.cold.lastFor(FOR_GOOD_MS);
+    world.scheduler.runFor(1000);
+    world.hosts.get(1).crash();
+    world.scheduler.runFor(2 * WINDOW_MS);
+    assertThat(world.logsServedBy(cold)).isEqualTo(before);
+  }
+
   /** As after a step in the rate. The partners of most of them have no room either. */
   @RepeatedTest(1)
   void eightSlowNeighboursOfTwentyFourGiveLogsToMachinesFarAway() {

@@ -300,9 +300,10 @@ final class FailureDetector {
     long witnessedMs = Math.min(silenceMs, heardMostMs + settings.heartbeatMs() - peer.heardMs);
     long excusedMs = Math.max(settings.longestStepMs(), MARGIN * usualStallMs());
     long stalledMs = state == null ? 0 : ownStall.sinceOutage(state.stalledMs());
+    // The report of a stall is a heartbeat old, and one that comes late does not make it longer.
     return Math.max(
         hasSession(owner) ? ownDelay.sinceOutage(Math.max(0, witnessedMs)) : silenceMs,
-        stalledMs - excusedMs);
+        stalledMs + settings.heartbeatMs() - excusedMs);
   }
 
   /**
