@@ -52,7 +52,7 @@ Three more changes came from later runs:
 A node that loses a log now has a limit of none, with the limit's pause and trial. The check of its links and of its share of a processor moved there, with one trial of speed where there were three. The pause can now double to 13 minutes, and not only to 96 s.
 Announcing that limit made the plan even out after every needless takeover, which a scenario forbids. So it is announced only if the node's probes were slow.
 
-An owner's lag was its silence plus its stall, so a late heartbeat made a stall seem longer, and a rule took one heartbeat off again in long backlogs. It is now the greater of the two, and that rule is gone.
+An owner's lag was its silence plus its stall, so a late heartbeat made a stall seem longer, and a rule took one heartbeat off again in long backlogs. It is now the greater of the two, and that rule is gone. The stall must still count one heartbeat more, for the age of its report: without that, four runs of a hung publisher missed their limits by up to 0.6 s.
 
 ## Reports of refusals
 
