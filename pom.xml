@@ -21,6 +21,7 @@
     <module>client</module>
     <module>clients/java</module>
     <module>lab/disk</module>
+    <module>contracts</module>
     <module>server</module>
     <module>lab</module>
     <module>lab/experiments</module>
@@ -31,6 +32,7 @@
   </modules>
 
   <properties>
+    <guava.version>32.0.1-jre</guava.version>
     <argLine/>
     <checks.errorProneOption/>
     <checks.failOnWarning>true</checks.failOnWarning>
@@ -58,6 +60,11 @@
       <dependency>
         <groupId>dev.magpie</groupId>
         <artifactId>magpie-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.magpie</groupId>
+        <artifactId>magpie-contracts</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

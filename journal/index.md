@@ -24,12 +24,13 @@
 
 ## decisions/failover
 
+- [A move costs its senders little, and goes where there is room](decisions/failover/cheap-moves.md): in force. Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. Neither has run on real machines yet.
 - [Cold starts](decisions/failover/cold-starts.md): in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes.
 - [Where the time goes after a crash of all nodes](decisions/failover/crash-of-all.md): in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog. Later: senders wait until the groups serve.
 - [What a node may do when there are a thousand](decisions/failover/crowds.md): in force. Use trees worked out from the view, and pause longer as the cluster grows.
 - [Warming up a first takeover](decisions/failover/first-takeover.md): partly overturned. Nodes still rehearse a fence. Following replaced the rehearsed replay, and the voters' leader is no longer the first heir.
 - [The first standby follows the log](decisions/failover/follow-by-default.md): overturned. The first standby followed its own copy all the time. It now holds a snapshot near a window's end.
-- [Work follows capacity](decisions/failover/late-owners.md): in force. A node that finds itself late gives half of its logs to their standbys, and earns them back one window at a time.
+- [Work follows capacity](decisions/failover/late-owners.md): in force, but the choice of heirs, four rules against a cascade and the division of credit have changed. A node that finds itself late gives half of its logs away, and earns them back one window at a time.
 - [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
 - [Sharing by machine, and not outgrowing the groups](decisions/failover/placing-by-machine.md): in force. Share by machine. `setup` chooses the groups, and `status` warns.
@@ -48,6 +49,7 @@
 
 - [A backup compares what it has with what the cluster has](decisions/history/backup-by-comparing.md): in force. By the windows that its files cover, held against what the cluster has.
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
+- [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): in force. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both.
 - [An hour is read back before its windows expire](decisions/history/history-before-expiry.md): in force. Once its hour has been read back from the history, and stored again if it lacked windows.
 - [A year of history](decisions/history/history.md): partly overturned. A log of UTC hours and four longer periods, which expires 370 days after the results. Later: An hour can now be stored again.
 - [Late events in ranges](decisions/history/late-events.md): in force. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time.
@@ -60,7 +62,7 @@
 ## decisions/ingest
 
 - [Clients aim at every other flush](decisions/ingest/aiming-at-the-beat.md): in force. The Java client sends 15 ms ahead of a beat of 100 ms, and groups leave out the flush between. Its first version saved 6 to 12% of the CPU and 13% of the packets while nodes had room, and little on full ones.
-- [A node asks for longer intervals while it still has room](decisions/ingest/asking-in-time.md): in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Not yet run on real machines.
+- [A node asks for longer intervals while it still has room](decisions/ingest/asking-in-time.md): in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Only its first version has run on real machines.
 - [One beat, fewer threads, and a rehearsal](decisions/ingest/beat-and-warm-up.md): partly overturned. One beat for the cluster, and a rehearsal at the start. Later: Large clusters beat more slowly, and real events end the rehearsal.
 - [Entries by columns](decisions/ingest/columns.md): partly overturned. An entry holds its events by field, and each merchant once. Later: Older data is now refused, and the columns are planes of bytes.
 - [What a batch costs, on both sides of the socket](decisions/ingest/cost-of-a-batch.md): in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. Later: the client does aim at the beat.
@@ -103,9 +105,11 @@
 ## decisions/results
 
 - [What has changed, and the baseline](decisions/results/baseline.md): partly overturned. Averages that freeze during a change, stored in each result's entry. Later: Changes are found in marked windows too.
+- [Labels and objectives on the dashboard](decisions/results/dashboard-labels.md): in force. Two more views on the same link and the same banners, and one new read, `/v1/labels`.
 - [The dashboard](decisions/results/dashboard.md): in force. uPlot and plain modules; it marks whatever is partial or stale.
 - [Findings in windows that lack events, or have a backlog](decisions/results/findings-in-marked-windows.md): in force. A change begins or ends in any window, unless the missing events or the backlog could explain it; only windows without either teach the baseline.
 - [Leading with the incident](decisions/results/incident-first.md): in force. From the results alone, grouped by kind, and kept until it ends. It replaces the p99 badge.
+- [Findings for labels](decisions/results/label-findings.md): in force. Each row of a view is judged by the regions' rules, at three percentiles, beside the result's path, and is listed in the next result.
 - [When one owner is late](decisions/results/late-parts.md): partly overturned. The publisher asks its standby for the part. Later: A slow node no longer takes its logs back.
 - [Showing an answer to Prometheus](decisions/results/monitoring.md): in force. All do, and the scrape chooses.
 - [Requests that meant something else than was asked](decisions/results/requests-as-meant.md): in force. Only the parameters in `openapi.json`, times for windows, and no path in a URL.
@@ -1040,6 +1044,7 @@
 - [A node with a small heap refuses ranges that others answer](bugs/open/small-node-refuses-heavy-range.md)
 - [An exporter's stragglers hold windows for some seconds after a fault](bugs/open/stragglers-hold-windows-after-faults.md)
 - [A node that stood still again and again held a window for as long as that went on](bugs/open/stutter-holds-window.md)
+- [The server is over its size](bugs/open/the-server-is-over-its-size.md)
 - [The time went back after the voters were suspended](bugs/open/time-leaps-back.md)
 - [One token's holder could stop or displace another's](bugs/open/token-displaces-others.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bugs/open/unknown-region-holds-up-client.md)

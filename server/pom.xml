@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>dev.magpie</groupId>
+      <artifactId>magpie-contracts</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.magpie</groupId>
       <artifactId>magpie-lab-disk</artifactId>
       <scope>test</scope>
     </dependency>
@@ -86,7 +90,7 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
-      <version>32.0.1-jre</version>
+      <version>${guava.version}</version>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds the server's folders to the map in docs/design/architecture.md. */
 class ServerLayoutTest {
@@ -23,6 +24,7 @@ class ServerLayoutTest {
           .importPackages("dev.magpie.server");
 
   private static final Path SOURCES = Path.of("../server/src/main/java");
+  private static final Path CONTRACTS = Path.of("../contracts/src/main/java");
 
   /** The size of release 0.5.0. Make room for a new mechanism by deleting an old one. */
   private static final int MAX_LINES = 83_888;
@@ -85,24 +87,44 @@ class ServerLayoutTest {
 
   @Test
   void eachPackageSaysWhatItHolds() throws IOException {
-    assertThat(sources())
-        .filteredOn(source -> source.startsWith(SOURCES.resolve("dev")))
+    assertThat(sourcesWithContracts())
+        .filteredOn(source -> !source.startsWith(SOURCES.resolve("org")))
         .isNotEmpty()
         .allSatisfy(source -> assertThat(source.resolveSibling("package-info.java")).exists());
   }
 
   @Test
   void theServerDoesNotOutgrowItsLimit() throws IOException {
+    assertThat(linesOf(sources())).isPositive().isLessThanOrEqualTo(MAX_LINES);
+  }
+
+  /** Release 0.5.0 had those packages in the server's module, so this is the fair comparison. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/open/the-server-is-over-its-size.md",
+      withExceptions = AssertionError.class)
+  void theServerWithItsContractsIsNoLargerThanRelease05() throws IOException {
+    assertThat(linesOf(sourcesWithContracts())).isLessThanOrEqualTo(MAX_LINES);
+  }
+
+  private static int linesOf(List<Path> sources) throws IOException {
     int lines = 0;
-    for (Path source : sources()) {
+    for (Path source : sources) {
       lines += Files.readAllLines(source).size();
     }
+    return lines;
+  }
 
-    assertThat(lines).isPositive().isLessThanOrEqualTo(MAX_LINES);
+  private static List<Path> sourcesWithContracts() throws IOException {
+    return Stream.concat(sources().stream(), sourcesIn(CONTRACTS).stream()).toList();
   }
 
   private static List<Path> sources() throws IOException {
-    try (Stream<Path> all = Files.walk(SOURCES)) {
+    return sourcesIn(SOURCES);
+  }
+
+  private static List<Path> sourcesIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
       return all.filter(path -> path.toString().endsWith(".java")).toList();
     }
   }

@@ -9,7 +9,6 @@ import dev.magpie.server.engine.storage.fleet.Bookies.Answer;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import dev.magpie.server.engine.storage.fleet.Fleet.Report;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
-import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +46,7 @@ final class SimulatedBookie {
     this.restart = restart;
     this.loop = life.newStorageLoop();
     guard.begin(run);
-    repair = new Repair(store, (OwnFleet) store.own(), guard, disk, replaceAfter, loop, loop);
+    repair = new Repair(store, store.own(), guard, disk, replaceAfter, loop, loop);
   }
 
   boolean isRunning() {

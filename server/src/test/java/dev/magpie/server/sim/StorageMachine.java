@@ -1,7 +1,6 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.server.engine.storage.LedgerLogStore;
-import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,8 @@ final class StorageMachine {
     disk.cutPower();
     Runnable again = () -> life.later(scheduler.between(100, 1000), () -> start(life, store));
     long newest = disk.ledgers().stream().max(Long::compare).orElse(0L);
-    ((OwnFleet) store.own())
+    store
+        .own()
         .ids()
         .beginRun(host.id, newest)
         .whenComplete(

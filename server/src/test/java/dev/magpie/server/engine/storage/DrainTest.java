@@ -8,7 +8,6 @@ import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.FaultyDocuments.Fate;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
-import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.List;
 import java.util.Map;
@@ -213,7 +212,7 @@ class DrainTest extends StorageFixture {
   }
 
   private static long idsTaken(Client client) {
-    return ((OwnFleet) client.store.own()).ids().read(true).join().next();
+    return client.store.own().ids().read(true).join().next();
   }
 
   private void drain(String... nodes) {

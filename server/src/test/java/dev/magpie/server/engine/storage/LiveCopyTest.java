@@ -65,7 +65,7 @@ class LiveCopyTest extends StorageFixture {
       Client rehearser = drill.client();
       rehearser.store.declareLost("c").join();
       // The real c would refuse a ledger from before its start.
-      ((OwnFleet) rehearser.store.own()).ids().restore(List.of(), 1L << 53).join();
+      rehearser.store.own().ids().restore(List.of(), 1L << 53).join();
       new Written(LOG, 100).append(rehearser.takeOver(LOG, 2), 20);
       // A later entry of the real log shows that c has had time to take the drill's.
       written.append(writer, 5);

@@ -16,7 +16,6 @@ import dev.magpie.server.engine.storage.bookie.Disk;
 import dev.magpie.server.engine.storage.fleet.Bookies.Added;
 import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
-import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.Segment;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -204,7 +203,7 @@ class ManifestTailTest extends OldMetadataFixture {
         written.append(writer, 10);
         cluster.stop(node);
         cluster.start(node);
-        long run = ((OwnFleet) cluster.node(node).store().own()).ids().runOf(node);
+        long run = cluster.node(node).store().own().ids().runOf(node);
         await(() -> writer.mark().segment() > run);
       }
     }

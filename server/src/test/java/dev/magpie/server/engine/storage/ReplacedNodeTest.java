@@ -10,7 +10,6 @@ import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.StorageCluster.Node;
 import dev.magpie.server.engine.storage.fleet.FourthMemberWaits;
-import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.stream.IntStream;
@@ -104,7 +103,7 @@ class ReplacedNodeTest extends StorageFixture {
   void theNewProcessRecoversIfTheOldOneStartsItsBookieOnceMore() throws Exception {
     Node old = cluster.replace("a");
     old.stop();
-    LedgerIds ids = ((OwnFleet) cluster.client().store.own()).ids();
+    LedgerIds ids = cluster.client().store.own().ids();
     long oldOnesRun = ids.beginRun("a", 0).join();
     await(() -> ids.read(true).join().runs().getOrDefault("a", 0L) > oldOnesRun);
 

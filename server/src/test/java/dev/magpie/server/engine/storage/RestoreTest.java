@@ -7,7 +7,6 @@ import dev.magpie.protocol.Json;
 import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
-import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.Histories;
 import dev.magpie.server.engine.storage.manifest.History;
 import dev.magpie.server.engine.storage.manifest.LedgerIds;
@@ -131,7 +130,7 @@ class RestoreTest extends OldMetadataFixture {
   @Test
   void aBookieThatStartsAgainInItsProcessAddsNoRun() throws Exception {
     cluster.start("c");
-    LedgerIds ids = ((OwnFleet) cluster.node("c").store().own()).ids();
+    LedgerIds ids = cluster.node("c").store().own().ids();
     long superseding = ids.beginRun("c", 0).join();
     await(() -> ids.runOf("c") > superseding);
 
@@ -227,7 +226,7 @@ class RestoreTest extends OldMetadataFixture {
     }
     cluster.start(copied.toArray(String[]::new));
     try (Client client = cluster.client()) {
-      ((OwnFleet) client.store.own()).ids().restore(List.of(), 1L << 53).join();
+      client.store.own().ids().restore(List.of(), 1L << 53).join();
       new Written(LOG, 100).append(writeToThree(client, 2), 1);
     }
     awaitMarks(copied.toArray(String[]::new));
