@@ -184,8 +184,8 @@ class PlantedBugsTest {
             List.of(PUBLISHED_ONCE),
             new Edit(
                 SERVER + "result/publish/Publisher.java",
-                "() -> feed.learnFromLog(window, json, head.expired()));",
-                "() -> {}); feed.learnFromLog(window, json, head.expired());")),
+                "feed.learnFromLog(window, json, head.expired()); });",
+                "}); feed.learnFromLog(window, json, head.expired());")),
         new Bug(
             "naming a summary before it is durable",
             List.of(Promise.SUMMARY_STORED),
