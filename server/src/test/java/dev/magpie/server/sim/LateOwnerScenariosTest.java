@@ -22,6 +22,7 @@ import dev.magpie.server.failover.takeover.FailoverController.Cause;
 import dev.magpie.server.ingest.credit.Claim;
 import dev.magpie.server.ingest.credit.Credits;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -308,11 +309,12 @@ class LateOwnerScenariosTest {
   @RepeatedTest(1)
   void aColdNodeThatHasNoLimitDeclinesItsShareOfADeadNodesLogs() {
     Simulation world = loaded(17, 4, 16);
-    Host cold = world.hosts.get(0);
+    Host dead = world.hosts.stream().max(Comparator.comparingInt(world::logsServedBy)).get();
+    Host cold = world.hosts.get((dead.index + 1) % 4);
     int before = world.logsServedBy(cold);
     cold.cold.lastFor(FOR_GOOD_MS);
     world.scheduler.runFor(1000);
-    world.hosts.get(1).crash();
+    dead.crash();
     world.scheduler.runFor(2 * WINDOW_MS);
     assertThat(world.logsServedBy(cold)).isEqualTo(before);
   }
