@@ -128,3 +128,19 @@ The replay had each of the 18.5 billion acknowledged events once, in its receipt
 
 [Ten machines](ten-machines.md) now carry the target's rate for each with half of their cores idle. Does the tail of forty still hold a second at 112 and 150 M/s, and do the collector's pauses matter to it?
 Half of the servers get a heap of 4 GB for that. A VM is replaced if `scripts/scaling/fitness` calls it unfit.
+
+This is a5c01a3b with seed 6704, one run, whose answers were not replayed. Two servers and four senders were unfit and replaced. One of the new senders was unfit too, and stayed. The hosts took 0.5 to 0.65 cores of a mean server.
+
+| | 37.5 M/s | 75 M/s | 112 M/s, the first |
+|---|---|---|---|
+| Closed: half, 90%, the last | 0.33, 0.41, 0.66 | 0.52, 0.60, 1.72 | 1.5, 9.1, 13.4 |
+| Summarised | 0.40, 0.57, 0.78 | 0.56, 0.67, 1.77 | 1.6, 9.3, 13.5 |
+| Gathered; **shown** | 0.87; **1.00** | 1.79; **1.88** | 13.5; **13.7** |
+| The step's other results | 1.59, 2.66 | 1.28, 3.29 | 15.8, 11.9; at 150 M/s 18 to 52 |
+| Cores: computing; system calls; tunnels; idle | 0.55; 0.18; 0.69; 2.1 | 0.51; 0.21; 0.73; 1.9 | 0.84; 0.37; 1.09; 1.1 |
+
+**A healthy server now has twice the room, and the cluster still collapsed.** Some VMs lost two cores as the rate rose. Within four seconds the port's threads had doubled on all forty servers, and packets between nodes rose from 300 to 1,000 or more a second.
+So clients had left their slow owners, and others forwarded the same batches to those owners again. A node that was behind also sent up to six notices for each batch that it read. Only five nodes were allowed to shed logs, and a sixth stayed 20 s late.
+
+- In two windows at 75 M/s all groups closed late on idle servers, so they waited for a slow machine of the senders.
+- The collector does not matter. Its pauses took 20 ms on average with the default heap and 29 ms with 4 GB, and two of about 4,000 took over 100 ms.
