@@ -236,9 +236,7 @@ public final class LabelBaseline {
     }
   }
 
-  /**
-   * Those that touch the most events, with their names. One whose row is missing stays as it was.
-   */
+  /** The likeliest causes, with their names. One whose row is missing stays as it was. */
   private Stream<Change> findingsOf(String kind, long window, Map<String, @Nullable Seen> seen) {
     Stream<Change> repeated =
         findings().stream()
@@ -253,8 +251,16 @@ public final class LabelBaseline {
                     one ->
                         Stream.ofNullable(seen.get(one.name()))
                             .map(row -> named(one, row, window))))
-        .sorted(Comparator.comparing(Change::events).reversed())
+        .sorted(
+            Comparator.comparing((Change one) -> Objects.requireNonNullElse(one.q(), 0.0))
+                .thenComparing(LabelBaseline::evidenceOf, Comparator.reverseOrder()))
         .limit(LISTED_OF_A_KIND);
+  }
+
+  /** Of the rows that share some failures, it is largest for the one that has all and no others. */
+  private static double evidenceOf(Change one) {
+    double rise = one.kind().equals(LABEL_FAILING) ? one.now() - one.usual() : 1;
+    return Objects.requireNonNull(one.events()) * rise * rise;
   }
 
   private static Change named(Change change, Seen seen, long window) {

@@ -137,6 +137,28 @@ class LabelFindingsTest {
     assertThat(traffic.next(EVENTS, USUAL)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"label_slow", "label_failing"})
+  void theValueAtFaultComesBeforeTheLargerOnesThatShareItsRequests(String kind) {
+    Consumer<Payment> usual =
+        payment -> {
+          payment.labels.put("rack", "r" + traffic.dice.nextInt(12));
+          payment.labels.put("shop", "s" + traffic.dice.nextInt(12));
+          payment.labels.put("pool", "p" + traffic.dice.nextInt(20));
+        };
+    assertThat(traffic.run(12, 4 * EVENTS, usual)).isEmpty();
+    Consumer<Payment> incident =
+        payment -> {
+          if (payment.has("pool", "p7")) {
+            payment.latencyUs *= kind.equals("label_slow") ? 100 : 1;
+            payment.failed |= kind.equals("label_failing");
+          }
+        };
+    assertThat(titlesOf(traffic.next(4 * EVENTS, usual.andThen(incident))))
+        .hasSize(20)
+        .startsWith(kind + " pool=p7");
+  }
+
   @Test
   void aGoodDeployAndItsRollbackRaiseNothing() {
     settle();
