@@ -190,10 +190,19 @@ final class Store {
 
   /**
    * ZooKeeper's {@code sync} is not enough: a deposed leader answers it alone. An empty transaction
-   * needs a quorum, and the read that follows it on this session sees all that came before.
+   * needs a quorum, and the read that follows it on this session sees all that came before. A
+   * session's requests are carried out in their order, so the read sets out with the transaction,
+   * and counts only if that has won its vote.
    */
   CompletableFuture<Document> readLatest(String path) {
-    return transact(Op.check("/", -1)).thenCompose(voted -> read(path));
+    CompletableFuture<Boolean> voted = new CompletableFuture<>();
+    return session
+        .<Document>call(
+            (zk, result) -> {
+              transact(zk, List.of(Op.check("/", -1)), voted);
+              read(zk, path, null, result);
+            })
+        .thenCompose(entry -> voted.thenApply(won -> entry));
   }
 
   /** Completes if the store has lost a version that this process has seen, and cannot unlearn. */
@@ -294,17 +303,19 @@ final class Store {
 
   /** False if a version or an absence was not as expected. */
   private CompletableFuture<Boolean> transact(Op... steps) {
-    return session.call(
-        (zk, result) ->
-            zk.multi(
-                List.of(steps),
-                (code, p, context, results) -> {
-                  switch (Code.get(code)) {
-                    case BADVERSION, NODEEXISTS, NONODE -> result.complete(false);
-                    default -> settle(result, code, Code.OK, () -> true);
-                  }
-                },
-                null));
+    return session.call((zk, result) -> transact(zk, List.of(steps), result));
+  }
+
+  private static void transact(ZooKeeper zk, List<Op> steps, CompletableFuture<Boolean> result) {
+    zk.multi(
+        steps,
+        (code, p, context, results) -> {
+          switch (Code.get(code)) {
+            case BADVERSION, NODEEXISTS, NONODE -> result.complete(false);
+            default -> settle(result, code, Code.OK, () -> true);
+          }
+        },
+        null);
   }
 
   private static Op create(String absolutePath, byte[] bytes, CreateMode mode) {
