@@ -38,6 +38,11 @@ public interface Directory {
     return CompletableFuture.completedFuture(false);
   }
 
+  /** The same without a vote. It may be stale, but is never older than this node's last claim. */
+  default CompletableFuture<Boolean> isKnownToBeReplaced() {
+    return isReplaced();
+  }
+
   /**
    * Tells all nodes. It does nothing if this one is already leaving, was replaced, or is no member.
    *

@@ -161,6 +161,11 @@ final class Presence {
     return store.readLatest(recordPath()).thenApply(this::isOfALaterRun);
   }
 
+  /** The same, as far as this session has heard. */
+  CompletableFuture<Boolean> isKnownToBeReplaced() {
+    return store.readCached(recordPath()).thenApply(this::isOfALaterRun);
+  }
+
   /**
    * Changes an entry, but never after a later run has signed. False if it should be read and tried
    * again.

@@ -115,6 +115,11 @@ final class StoredDirectory implements Directory {
   }
 
   @Override
+  public CompletableFuture<Boolean> isKnownToBeReplaced() {
+    return presence.isKnownToBeReplaced();
+  }
+
+  @Override
   public CompletableFuture<Void> announce(Availability availability, @Nullable Integer mostLogs) {
     String path = MEMBERS + "/" + id;
     return store

@@ -34,12 +34,15 @@ public final class OwnerTerm {
 
   /** A loop that is later than this may never come round. */
   private static final long HUNG_MS = 800;
+  private static final Supplier<CompletableFuture<Boolean>> NEVER =
+      () -> CompletableFuture.completedFuture(false);
 
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final String log;
   private final long epoch;
   private final Loop loop;
   private final Supplier<CompletableFuture<Boolean>> isReplaced;
+  private final Supplier<CompletableFuture<Boolean>> isKnownToBeReplaced;
   private final long beganMs;
   private final Deque<Append> appends = new ArrayDeque<>();
   private final List<Runnable> endActions = new ArrayList<>();
@@ -60,12 +63,20 @@ public final class OwnerTerm {
   private volatile @Nullable String endReason;
 
   public OwnerTerm(String log, long epoch, Loop loop) {
-    this(log, epoch, loop, () -> CompletableFuture.completedFuture(false));
+    this(log, epoch, loop, NEVER, NEVER);
   }
 
-  /** {@code isReplaced} tells whether a later process has this node's id, and so its epochs. */
+  /**
+   * @param isReplaced tells whether a later process has this node's id, and so its epochs
+   * @param isKnownToBeReplaced the same, but quick and maybe stale
+   */
   public OwnerTerm(
-      String log, long epoch, Loop loop, Supplier<CompletableFuture<Boolean>> isReplaced) {
+      String log,
+      long epoch,
+      Loop loop,
+      Supplier<CompletableFuture<Boolean>> isReplaced,
+      Supplier<CompletableFuture<Boolean>> isKnownToBeReplaced) {
+    this.isKnownToBeReplaced = isKnownToBeReplaced;
     this.isReplaced = isReplaced;
     this.log = log;
     this.epoch = epoch;
@@ -111,15 +122,15 @@ public final class OwnerTerm {
   /**
    * A successor that was fenced within its own epoch would still pass for the current writer, so
    * nothing may be written after that. Only the check after the fence proves that it was not; the
-   * one before spares the successor needless takeovers.
+   * one before only spares the successor needless takeovers, and so need not wait for a vote.
    */
   private CompletableFuture<LogWriter> unlessReplaced(
       Supplier<CompletableFuture<LogWriter>> takeover) {
-    return checkNotReplaced()
+    return refuseIf(isKnownToBeReplaced)
         .thenCompose(checked -> takeover.get())
         .thenCompose(
             taken ->
-                checkNotReplaced()
+                refuseIf(isReplaced)
                     .thenApply(checked -> taken)
                     .whenComplete(
                         (proven, failure) -> {
@@ -129,7 +140,7 @@ public final class OwnerTerm {
                         }));
   }
 
-  private CompletableFuture<Void> checkNotReplaced() {
+  private static CompletableFuture<Void> refuseIf(Supplier<CompletableFuture<Boolean>> isReplaced) {
     return isReplaced
         .get()
         .thenCompose(

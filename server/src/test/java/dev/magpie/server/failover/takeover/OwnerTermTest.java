@@ -25,7 +25,12 @@ class OwnerTermTest {
     AtomicBoolean closed = new AtomicBoolean();
     CompletableFuture<LogWriter> fenced = new CompletableFuture<>();
     OwnerTerm term =
-        new OwnerTerm("results", 1, new DirectLoop(), () -> completedFuture(replaced.get()));
+        new OwnerTerm(
+            "results",
+            1,
+            new DirectLoop(),
+            () -> completedFuture(replaced.get()),
+            () -> completedFuture(false));
     term.takeOver(stub(LogStore.class, (self, method, given) -> fenced), () -> began.set(true));
 
     replaced.set(replacedMeanwhile);
