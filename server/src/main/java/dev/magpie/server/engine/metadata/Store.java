@@ -198,6 +198,7 @@ final class Store {
     CompletableFuture<Boolean> voted = new CompletableFuture<>();
     return session
         .<Document>call(
+            2,
             (zk, result) -> {
               transact(zk, List.of(Op.check("/", -1)), voted);
               read(zk, path, null, result);

@@ -188,10 +188,15 @@ final class StoreSession implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> call(BiConsumer<ZooKeeper, CompletableFuture<T>> operation) {
+    return call(1, operation);
+  }
+
+  /** For an operation that sends so many requests. */
+  <T> CompletableFuture<T> call(int count, BiConsumer<ZooKeeper, CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Handle now = handle();
     now.gate().pass(result, () -> operation.accept(now.zk(), result));
-    requests.incrementAndGet();
+    requests.addAndGet(count);
     unanswered.incrementAndGet();
     long beganNanos = System.nanoTime();
     result.whenComplete(
