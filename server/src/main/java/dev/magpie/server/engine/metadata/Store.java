@@ -146,14 +146,28 @@ final class Store {
                   result.completeExceptionally(failure);
                   return;
                 }
-                // An absent entry gets no watch.
                 if (entry.exists()) {
                   cached.put(absolute(path), entry);
+                } else {
+                  cacheAbsence(zk, path);
                 }
                 result.complete(entry);
               });
           read(zk, path, evictor, answer);
         });
+  }
+
+  /** A read of an absent entry leaves no watch, but this question does. */
+  private void cacheAbsence(ZooKeeper zk, String path) {
+    zk.exists(
+        absolute(path),
+        evictor,
+        (code, p, context, stat) -> {
+          if (code == Code.NONODE.intValue()) {
+            cached.put(absolute(path), Document.NONE);
+          }
+        },
+        null);
   }
 
   private void evict(WatchedEvent event) {

@@ -40,7 +40,7 @@ public final class Histories {
   }
 
   public CompletableFuture<Versioned> read(String node, boolean latest) {
-    return document(nameOf(node), latest)
+    return (latest ? documents.readLatest(nameOf(node)) : documents.read(nameOf(node)))
         .thenApply(read -> new Versioned(read.parse(History.class, History.NONE), read.version()));
   }
 
@@ -75,9 +75,10 @@ public final class Histories {
     return documents.read(name).thenCompose(old -> documents.write(name, bytes, old.version()));
   }
 
-  /** By node. */
+  /** By node. Even if not the latest, they are no older than what this node has read before. */
   public CompletableFuture<Map<String, Objection>> objections(boolean latest) {
-    return document(OBJECTIONS, latest).thenApply(Histories::objectionsIn);
+    return (latest ? documents.readLatest(OBJECTIONS) : documents.readCached(OBJECTIONS))
+        .thenApply(Histories::objectionsIn);
   }
 
   /** Gives them as they then are. It writes nothing if the change leaves them alone. */
@@ -98,10 +99,6 @@ public final class Histories {
                   .thenCompose(
                       written -> written ? completedFuture(next) : amendObjections(change));
             });
-  }
-
-  private CompletableFuture<Document> document(String name, boolean latest) {
-    return latest ? documents.readLatest(name) : documents.read(name);
   }
 
   private static Map<String, Objection> objectionsIn(Document document) {
