@@ -408,7 +408,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                 return LogException.failed(
                     "epoch " + old.manifest().epoch() + " has taken it over");
               }
-              return succeed(takeover, attempt, old.manifest())
+              return succeed(takeover, attempt, old)
                   .handle((writer, failure) -> retry(takeover, writer, failure))
                   .thenCompose(Function.identity());
             });
@@ -435,7 +435,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
    * if somebody else has continued that segment first, or has barred the new one.
    */
   private CompletableFuture<@Nullable LogWriter> succeed(
-      Takeover takeover, Attempt attempt, Manifest old) {
+      Takeover takeover, Attempt attempt, Manifests.Versioned read) {
+    Manifest old = read.manifest();
     String log = takeover.log();
     long epoch = takeover.epoch();
     CompletableFuture<End> end = fleet.recover(log, old, manifests, health, attempt);
@@ -455,6 +456,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                   return manifests
                       .update(
                           log,
+                          read,
                           now ->
                               now.openLedger() == old.openLedger()
                                       && now.mayYetList(segment.ledger())

@@ -202,16 +202,21 @@ public final class Manifests {
 
   /** Applies the change until it wins or changes nothing, and gives the manifest as it then was. */
   public CompletableFuture<Manifest> update(String log, UnaryOperator<Manifest> change) {
-    return read(log)
-        .thenCompose(
-            old -> {
-              Manifest next = change.apply(old.manifest());
-              if (next.equals(old.manifest())) {
-                return completedFuture(next);
-              }
-              return replace(log, old, next)
-                  .thenCompose(written -> written ? completedFuture(next) : update(log, change));
-            });
+    return read(log).thenCompose(old -> update(log, old, change));
+  }
+
+  /**
+   * The same, beginning with one that the caller has read. Its age does no harm: any time may pass
+   * between a read and a write, and the write fails if the manifest has changed.
+   */
+  public CompletableFuture<Manifest> update(
+      String log, Versioned old, UnaryOperator<Manifest> change) {
+    Manifest next = change.apply(old.manifest());
+    if (next.equals(old.manifest())) {
+      return completedFuture(next);
+    }
+    return replace(log, old, next)
+        .thenCompose(written -> written ? completedFuture(next) : update(log, change));
   }
 
   private CompletableFuture<Versioned> learn(String log, Document document) {
