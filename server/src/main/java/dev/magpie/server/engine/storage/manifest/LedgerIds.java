@@ -61,7 +61,7 @@ public final class LedgerIds {
   private final Random random;
   private volatile Counter newest = Counter.FIRST;
   // One write serves all who are waiting: a node takes over many logs at once.
-  private List<Request> waiting = new ArrayList<>();
+  private final List<Request> waiting = new ArrayList<>();
   private boolean writing;
 
   public LedgerIds(Documents documents, Loop loop, Random random) {
@@ -165,10 +165,9 @@ public final class LedgerIds {
   }
 
   private void serveWaiting() {
-    List<Request> requests;
+    List<Request> requests = new ArrayList<>();
     synchronized (this) {
-      requests = waiting;
-      waiting = new ArrayList<>();
+      admitWaiting(requests);
       writing = !requests.isEmpty();
       if (!writing) {
         return;
@@ -184,11 +183,18 @@ public final class LedgerIds {
             });
   }
 
+  private synchronized void admitWaiting(List<Request> requests) {
+    requests.addAll(waiting);
+    waiting.clear();
+  }
+
   private CompletableFuture<Void> serve(List<Request> requests, int attempt) {
     return documents.read(NAME).thenCompose(document -> advance(document, requests, attempt));
   }
 
   private CompletableFuture<Void> advance(Document document, List<Request> requests, int attempt) {
+    // It is the write that orders the ids, so whoever has asked before it sets out may share it.
+    admitWaiting(requests);
     Counter old = Counter.parse(document);
     List<String> logs = new ArrayList<>(old.logs());
     Map<String, Long> runs = new TreeMap<>(old.runs());
