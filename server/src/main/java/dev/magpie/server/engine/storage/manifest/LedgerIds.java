@@ -30,6 +30,7 @@ public final class LedgerIds {
   private static final int MAX_JUMP = 1 << 24;
   // After half a million jumps. As many ids again are left for ledgers.
   private static final long JUMPS_END = 4_500_000_000_000L;
+  private static final int QUICK_TRIES = 6;
   private static final int BACK_OFF_GROWTH = 2;
   private static final int MAX_BACK_OFF_MS = 1000;
 
@@ -54,7 +55,11 @@ public final class LedgerIds {
       boolean rollOver,
       @Nullable String starting,
       long above,
-      CompletableFuture<Long> id) {}
+      CompletableFuture<Long> id) {
+    boolean isOfATakeover() {
+      return log != null && !rollOver;
+    }
+  }
 
   private final Documents documents;
   private final Loop loop;
@@ -221,10 +226,21 @@ public final class LedgerIds {
       return LogException.failed("a cluster can have " + MAX_LOGS + " logs at most");
     }
     Counter advanced = new Counter(next, logs, runs, rollOvers);
-    return documents
-        .write(NAME, Json.toBytes(advanced), document.version())
+    CompletableFuture<Boolean> write =
+        documents.write(NAME, Json.toBytes(advanced), document.version());
+    // When a node fails, its heirs compete with each other and with every log that had a copy on
+    // it. So a takeover reads the counter for its next try right behind this one, and is a round
+    // trip ahead of the roll-overs. If that read is stale, the next write merely fails too.
+    CompletableFuture<Document> behind =
+        attempt <= QUICK_TRIES && requests.stream().anyMatch(Request::isOfATakeover)
+            ? documents.read(NAME)
+            : null;
+    return write
         .thenCompose(
             written -> {
+              if (!written && behind != null) {
+                return behind.thenCompose(newer -> advance(newer, requests, attempt + 1));
+              }
               if (!written) {
                 // Hundreds may be trying at once, and each lost try costs the store a vote.
                 int longestMs =
