@@ -62,6 +62,8 @@ final class Recovery {
   private volatile boolean wasClosed;
   // By member, the answer to the question for its last entry.
   private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
+  // The entries in those answers, before they are weighed.
+  private final Map<String, LedgerEntry> lastEntries = new ConcurrentHashMap<>();
 
   // The entries that may have been acknowledged, and are on no member but those that were given
   // up. With each, the members that call it damaged.
@@ -326,13 +328,32 @@ final class Recovery {
   }
 
   private CompletableFuture<Answer> ask(String node, long entryId) {
-    return bookies
-        .fenceAndRead(node, segment.ledger(), entryId)
+    return fetch(node, entryId)
         .thenCompose(answer -> weigh(node, answer))
         .thenApply(
             answer -> {
               if (answer.entry() != null) {
                 note(answer.entry());
+              }
+              return answer;
+            });
+  }
+
+  /**
+   * A member is not asked for the entry that it has just sent as its last. It was fenced by then,
+   * so that answer is as good as one to this question that took longer on its way.
+   */
+  private CompletableFuture<Answer> fetch(String node, long entryId) {
+    LedgerEntry last = lastEntries.get(node);
+    if (last != null && last.id() == entryId) {
+      return completedFuture(new Answer(Knows.HAS_IT, last));
+    }
+    return bookies
+        .fenceAndRead(node, segment.ledger(), entryId)
+        .thenApply(
+            answer -> {
+              if (entryId == Bookies.LAST_ENTRY && answer.entry() != null) {
+                lastEntries.put(node, answer.entry());
               }
               return answer;
             });
