@@ -145,6 +145,28 @@ class MetadataTest {
   }
 
   @Test
+  void anAbsenceIsCachedAndNeverOutlastsALatestReadOfALaterWrite() throws Exception {
+    Documents ours = first.documents();
+    Documents theirs = rig.startOther("n").join().documents();
+
+    for (int i = 0; i < 20; i++) {
+      String name = "absent-" + i;
+      await("it is cached", () -> isCached(ours, name));
+      assertThat(theirs.write(name, bytes("x"), Documents.ABSENT).get()).isTrue();
+      assertThat(theirs.write("later", bytes("y"), i - 1).get()).isTrue();
+
+      assertThat(ours.readLatest("later").get().version()).isEqualTo(i);
+      assertThat(ours.readCached(name).get().exists()).isTrue();
+    }
+  }
+
+  private boolean isCached(Documents documents, String name) {
+    long before = first.requests();
+    documents.readCached(name).join();
+    return first.requests() == before;
+  }
+
+  @Test
   void racingNodesNeverPassTheRegionLimit() throws Exception {
     List<RegionRegistry> nodes = List.of(first.regions(), rig.startOther("n").join().regions());
     first.regions().replace(List.of(), 21, false).get();
