@@ -34,6 +34,7 @@ public final class OwnerTerm {
 
   /** A loop that is later than this may never come round. */
   private static final long HUNG_MS = 800;
+
   private static final Supplier<CompletableFuture<Boolean>> NEVER =
       () -> CompletableFuture.completedFuture(false);
 

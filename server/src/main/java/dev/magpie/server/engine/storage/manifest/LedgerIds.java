@@ -235,24 +235,22 @@ public final class LedgerIds {
         attempt <= QUICK_TRIES && requests.stream().anyMatch(Request::isOfATakeover)
             ? documents.read(NAME)
             : null;
-    return write
-        .thenCompose(
-            written -> {
-              if (!written && behind != null) {
-                return behind.thenCompose(newer -> advance(newer, requests, attempt + 1));
-              }
-              if (!written) {
-                // Hundreds may be trying at once, and each lost try costs the store a vote.
-                int longestMs =
-                    (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
-                return Futures.after(loop, random.nextInt(longestMs))
-                    .thenCompose(unused -> serve(requests, attempt + 1));
-              }
-              learn(advanced);
-              for (int i = 0; i < ids.length; i++) {
-                requests.get(i).id().complete(ids[i]);
-              }
-              return completedFuture(null);
-            });
+    return write.thenCompose(
+        written -> {
+          if (!written && behind != null) {
+            return behind.thenCompose(newer -> advance(newer, requests, attempt + 1));
+          }
+          if (!written) {
+            // Hundreds may be trying at once, and each lost try costs the store a vote.
+            int longestMs = (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
+            return Futures.after(loop, random.nextInt(longestMs))
+                .thenCompose(unused -> serve(requests, attempt + 1));
+          }
+          learn(advanced);
+          for (int i = 0; i < ids.length; i++) {
+            requests.get(i).id().complete(ids[i]);
+          }
+          return completedFuture(null);
+        });
   }
 }
