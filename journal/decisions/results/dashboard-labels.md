@@ -25,7 +25,7 @@ A value that imitates a declared view's row, such as `a,version=v2`, still leads
 ## One slow server makes every label slow
 
 With 60 sources, the demo's slow server had 2.3% of the traffic. That took the p99 of all labels' values from about 127 to about 320 ms, and 13 of them were listed as `label_slow`.
-The two that the bad deploy had caused came last, since the newest come first. The findings are true, but they name no cause.
+The two that the bad deploy had caused came last, since the newest come first. The findings are true, but they name no cause. The page now keeps the result's own order for labels.
 
 The demo now has 200 sources. In the one run with them, the server had 0.35%, and only `endpoint=/refunds` and `version=v42` were named. The sizes are random, so some runs will still show the flood.
 **The weakness itself is open:** nothing discounts a change that all values of a key share.

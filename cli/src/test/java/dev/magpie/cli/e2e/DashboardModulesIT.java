@@ -741,6 +741,7 @@ class DashboardModulesIT {
               const found = { since: 990, window: 999, events: 70, amounts };
               test.cluster.oddResults[1000] = { changes: [
                 { ...found, kind: "label_failing", name: "network=visa", usual: 0.05, now: 0.4 },
+                { ...found, kind: "label_failing", name: "version=v1", usual: 0.05, now: 0.1, since: 995 },
                 { ...found, kind: "label_surged", name: "status=402", usual: 20, now: 1999, amounts: [] },
               ] };
               const range = { from: 990, to: 999, start_ms: 990_000, end_ms: 1_000_000, status: "complete", missing: [], cut_short: [] };
@@ -773,6 +774,8 @@ class DashboardModulesIT {
               "40% of its requests failed, usually 5%.",
               "70 requests, worth at least 9,007,199,254,740,993 USD. The failed ones were worth 9,100 USD.",
               "It had at least 1.99K requests a second, usually 20.");
+          assertThat(page.texts("#incidents a"))
+              .containsExactly("network=visa", "version=v1", "status=402");
           page.click("#incidents a[href*=network]");
           page.await("#split-rows tr.chosen", "visa", "300 – 310", "0.322% – 1.34%", "1 – 4");
           assertThat(page.fragment()).contains("from=990&to=999");

@@ -109,7 +109,10 @@ const explained = (episode, scene) =>
  */
 function episodesOf(scene) {
   const { open, ended } = episodesIn(resultsIn(scene));
-  open.sort((one, other) => other.from - one.from);
+  // One cause changes many labels, and the result's own order tells more about that than their age.
+  const newest = (kind) => Math.max(...open.filter((one) => one.kind === kind).map(({ from }) => from));
+  const ages = new Map(open.map((one) => [one, one.subject.type === "label" ? newest(one.kind) : one.from]));
+  open.sort((one, other) => ages.get(other) - ages.get(one));
   return scene.answer.window === undefined ? { open: [...open, ...ended.reverse()], ended: [] } : { open, ended };
 }
 
