@@ -21,6 +21,7 @@ A value that imitates a declared view's row, such as `a,version=v2`, still leads
 - I took the unit with the largest sum as the default. In the demo USD and EUR are close, and two pictures taken seconds apart had different units. The page now writes the unit into its link.
 - A new filter's key stayed at `region`, because the list was first drawn before the labels had come. The browser test found that.
 - One request at a time is right for the overview. In a split, a long scan would have held up the next question for 30 s, so a new question aborts the old one.
+- Two planted bugs passed the first tests. The sum that was to defeat a double had only 15 significant digits, and the scan that was to be aborted ran into its timeout, which also aborts. Both checks are now stricter.
 
 ## One slow server makes every label slow
 

@@ -52,13 +52,14 @@ class DashboardLabelsIT {
       List<Event> events = new ArrayList<>();
       add(
           events,
-          600,
+          599,
           "shop",
           60_000,
           false,
           "/charges",
           "v1",
           new Amount(Amount.LIMIT - 1, "USD"));
+      add(events, 1, "shop", 60_000, false, "/charges", "v1", new Amount(2, "USD"));
       add(events, 30, "shop", 60_000, true, "/charges", "v2", new Amount(7, "EUR"));
       add(events, 200, MARKUP, 360_000, false, MARKUP, "v2", new Amount(1, LONG));
       add(events, 100, "other", 900, false, LONG, "v1", new Amount(1, "USD"));
@@ -92,7 +93,7 @@ class DashboardLabelsIT {
     enter(page, "#split-keys [data-key=endpoint]");
     awaitTexts(page, VALUES, "/charges", MARKUP, LONG, PUNCTUATED, "pay‹202E›gro");
     // A double could not hold this sum.
-    page.await("#split-rows tbody tr:first-child", "630", "4.8%", "168,884,986,026,393,000");
+    page.await("#split-rows tbody tr:first-child", "630", "4.8%", "168,603,511,049,682,347");
     page.await("#split-rows .footnote", "1,000 requests in all", "built-in view", "are exact");
     page.photograph("split-hostile");
     page.click("#split-rows [data-key=p50]");

@@ -787,7 +787,7 @@ class DashboardModulesIT {
           page.await("#split-rows", "Loading");
           page.click("#split-keys [data-key=slow]");
           page.await("#split-rows", "Show all 150 rows");
-          await(page, "scan.aborted", "true");
+          assertThat(page.run("return scan.reason?.name")).isEqualTo("AbortError");
           page.click("#split-rows button");
           eventually(() -> assertThat(page.texts("#split-rows tbody tr")).hasSize(150));
 

@@ -41,7 +41,7 @@ function doubtsOn(status) {
     status.sampled_events > 0 && counted(status.sampled_events, "sampled request"),
   ].filter(Boolean);
   return gaps.length
-    ? `Any number of requests may be hidden in its gaps, so the figures cover only the others. ${listed(gaps, MOST_GAPS)}.`
+    ? `Any number of requests may be hidden in its gaps, so the figures cover only the others. The gaps: ${listed(gaps, MOST_GAPS)}.`
     : "The bounds allow both verdicts, since some requests came late or may be repeats.";
 }
 
