@@ -9,8 +9,10 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Event;
 import dev.magpie.server.clock.ClusterClock;
 import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
@@ -211,6 +213,29 @@ class ClockScenariosTest {
     world.hosts.forEach(host -> host.dropsRequests = ClockScenariosTest::asksTheTime);
     assertThat(resultsWithin(world, 15_000))
         .hasSizeGreaterThan(8)
+        .allMatch(published -> published.result().redatedEvents() == 0);
+  }
+
+  /** No other refusal holds the window, and the sender pauses nearly as long as a client may. */
+  @RepeatedTest(4)
+  void anOwnerThatCannotTellTheTimeWaitsForTheOneBatchThatItRefused() {
+    world.sources.forEach(source -> source.dropFor(HOUR_MS));
+    world.scheduler.runFor(2000);
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+    world.hosts.forEach(host -> host.dropsRequests = ClockScenariosTest::asksTheTime);
+    world.scheduler.runFor(6800 - world.scheduler.timeOfDayMs() % 1000);
+    Source source = world.sources.get(0);
+    source.dropFor(0);
+    source.backOffFor(1650);
+    long nowMs = world.scheduler.timeOfDayMs();
+    source.send(
+        LongStream.range(0, 64)
+            .mapToObj(i -> new Event(nowMs - i % 2 * 900, "m" + i, "eu", 1))
+            .toList());
+    source.dropFor(HOUR_MS);
+
+    assertThat(resultsWithin(world, 10_000))
+        .anyMatch(published -> published.result().events() == 32)
         .allMatch(published -> published.result().redatedEvents() == 0);
   }
 

@@ -178,6 +178,11 @@ public final class ClosingRule {
     backpressureMs = nowMs;
   }
 
+  /** The last trouble meets every new batch for as long as it lasts, so senders back off fully. */
+  void noteLongestPause() {
+    pauseMs = RETRY_MS;
+  }
+
   void noteRollCall(RollCall.Findings findings) {
     elsewhere = findings;
   }

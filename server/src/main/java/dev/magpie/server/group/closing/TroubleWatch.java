@@ -200,7 +200,13 @@ public final class TroubleWatch {
     }
   }
 
-  public void noteBackpressure() {
+  /** A batch is refused because this node cannot tell the time. */
+  public void noteUnknownTime() {
+    noteBackpressure();
+    rule.noteLongestPause();
+  }
+
+  private void noteBackpressure() {
     long nowMs = context.timeMs();
     interruptions.note(nowMs - TICK_MS, nowMs);
     rule.noteBackpressure(nowMs);

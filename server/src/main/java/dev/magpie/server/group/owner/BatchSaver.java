@@ -344,7 +344,7 @@ final class BatchSaver {
 
   private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {
     if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
-      sealer.trouble().noteBackpressure();
+      sealer.trouble().noteUnknownTime();
       throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
     }
   }
