@@ -52,6 +52,23 @@ class ViewScenariosTest {
     judge.demandAll();
   }
 
+  /** The owners have dropped their recorders by then, so the replays must outrun the clock. */
+  @ParameterizedTest
+  @ValueSource(ints = {250, 500})
+  void viewsOfShortWindowsCatchUpAfterAnOutage(int windowMs) {
+    Simulation world = Scenario.settled(1, Plan.of(3, windowMs, 8000));
+    ViewJudge judge = new ViewJudge(world);
+    world.sources.forEach(Source::sendLabels);
+    world.scheduler.runFor(5000);
+
+    world.hosts.forEach(
+        host -> host.dropsRequests = ask -> ask.getClass().getName().endsWith("ViewFold$Gather"));
+    world.scheduler.runFor(45_000);
+    world.hosts.forEach(host -> host.dropsRequests = ask -> false);
+
+    judge.demandAll();
+  }
+
   @Test
   void aRequestIdRefusesNoEventAndSpoilsNoOtherLabel() {
     Simulation world = Scenario.settled(1, Plan.of(3, 10_000, 8000));

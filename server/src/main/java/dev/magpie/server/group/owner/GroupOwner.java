@@ -226,7 +226,9 @@ final class GroupOwner {
             window < group.parts.sealedBelow()
                 ? CompletableFuture.completedFuture(
                     new GroupViews.Released(
-                        group.state.views().release(window, wanted), group.parts.sealEnd()))
+                        group.state.views().release(window, wanted),
+                        group.parts.sealedBelow(),
+                        group.parts.sealEnd()))
                 : CompletableFuture.failedFuture(Refusal.unavailable("the seal is under way")));
   }
 

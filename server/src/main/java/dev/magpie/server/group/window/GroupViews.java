@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  * spares a pass over the log, so any window may be forgotten at any time. Not thread-safe.
  */
 public final class GroupViews {
-  /** A sealed window's recorder if there is one, and the end of a log that holds its events. */
-  public record Released(Optional<ViewRecorder> recorded, long end) {}
+  /** A sealed window's recorder if there is one, and the log's end as of the last seal. */
+  public record Released(Optional<ViewRecorder> recorded, long sealedBelow, long end) {}
 
   private static final long KEPT_MS = 10_000;
 
