@@ -35,8 +35,6 @@ public final class OwnerTerm {
   /** A loop that is later than this may never come round. */
   private static final long HUNG_MS = 800;
 
-  private static final Supplier<CompletableFuture<Boolean>> NEVER =
-      () -> CompletableFuture.completedFuture(false);
 
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final String log;
@@ -64,7 +62,7 @@ public final class OwnerTerm {
   private volatile @Nullable String endReason;
 
   public OwnerTerm(String log, long epoch, Loop loop) {
-    this(log, epoch, loop, NEVER, NEVER);
+    this(log, epoch, loop, OwnerTerm::never, OwnerTerm::never);
   }
 
   /**
@@ -139,6 +137,10 @@ public final class OwnerTerm {
                             taken.close();
                           }
                         }));
+  }
+
+  private static CompletableFuture<Boolean> never() {
+    return CompletableFuture.completedFuture(false);
   }
 
   private static CompletableFuture<Void> refuseIf(Supplier<CompletableFuture<Boolean>> isReplaced) {
