@@ -35,7 +35,6 @@ public final class OwnerTerm {
   /** A loop that is later than this may never come round. */
   private static final long HUNG_MS = 800;
 
-
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final String log;
   private final long epoch;
