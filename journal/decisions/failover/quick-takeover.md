@@ -92,7 +92,7 @@ In the last, the third node to fail was the voters' leader, and it had a log: th
 - **A first fault is slower than later ones,** mostly in the fence: 280 to 460 ms at 12 M/s in the last run, against 50 to 130 for the next two. It is also the publisher's fault in these runs, so cold code and the fifth log cannot be told apart.
 - **From serving to the seal takes 100 to 500 ms at 12 M/s, and up to a second at 20 M/s,** and is now the largest step. It is longest on a node that inherits two groups. The optimising compiler takes a fifth to a quarter of the survivors' CPU just then, since a first fault takes branches that it has never seen.
   [Options for that](../../measurements/compilers.md) cost more than they gain.
-- **Heirs take their ledgers' ids from one counter,** by compare-and-set, so their fences end one after another. With 48 ms for each call to the voters, a simulated takeover's last fence ended 750 ms after its first.
+- **Heirs take their ledgers' ids from one counter,** by compare-and-set, so their fences end one after another. With 48 ms for each call to the voters, a simulated takeover's last fence ended 750 ms after its first. [That was eased later](quick-fence.md).
 - **In three zones** a receipt needs every copy, and a ledger leaves a silent member only after a second. That second is the whole difference.
 - **The clients for Python and Node** still leave after 400 ms, for any node. They give their connection up when they do, so a false alarm costs them more.
 - **Copies for repair do not rest** while a result is due. They took up to 5% of the CPU in the close after a fault's.

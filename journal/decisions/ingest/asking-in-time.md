@@ -93,9 +93,11 @@ Storage did not fall. At 500 ms the clients' aim probably saved flushes already,
 
 In a profile of the first 190 ms after the end, in a node's second minute, the compilers took 43 ms, the groups 42, the port and the peers 28, storage 26 and the fold 14.
 
-## Still open: the fence
+## The fence
 
 On the VMs a fence took 80 to 290 ms in a planned move, and 250 to 900 ms in a takeover, whose heirs took up to four logs each. Its steps were not timed. From the code:
 
 - It reads the last entry twice, and the one before once, whole and from every member, and writes the last back. With entries of 300 kB that is 2.5 to 3.5 MB for each log, through one thread. Members could answer with checksums. Flushing every 100 ms has doubled those bytes.
 - It asks the metadata store about eight times, one after another, and all heirs compete for one counter of ledger ids.
+
+[It was timed later](../failover/quick-fence.md), and the metadata store took most of the time.
