@@ -82,3 +82,10 @@ Five such nodes at 5 M events a second could not be measured, since the senders 
 - A late node gives up half of its logs, even if one would do. Two scenarios demand half.
 - The publisher's machine has as many groups as any other.
 - Hot groups that have parted may still see one move, when their old owner earns a light log back.
+
+## Two rules that were shown only by luck
+
+On one commit `FailoverRulesTest` found two rules needless, and on a later one needed, by other random draws.
+
+- Without "nor while a group's thread hangs", a hung node takes logs back and loses them again: 10 moves instead of 4. That made a result too late with only one seed of four. The scenario now also counts the moves, and fails without the rule with all four.
+- The scenario of "a log that made its last owner late stays" had one seed. Seeds 10 to 13 all pass with the rule and fail without it today. It now runs 10 and 11.

@@ -266,8 +266,10 @@ class FailoverScenariosTest {
     assertCompleteFor(world, 3000, FRESH_MS);
     assertThat(world.metadata.claims()).isEqualTo(claims);
 
+    int logs = world.logsServedBy(owner);
     owner.groupsHang.lastFor(60_000);
     assertCompleteFor(world, 30_000, FRESH_MS);
+    assertThat(world.metadata.claims()).as("each log moves once").isEqualTo(claims + logs);
   }
 
   @RepeatedTest(SEEDS)

@@ -148,9 +148,9 @@ class LateOwnerScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
-  @RepeatedTest(1)
-  void aGroupThatIsTooHeavyForAnyMachineDoesNotGoRound() {
-    Simulation world = loaded(10, 5, 16);
+  @RepeatedTest(2)
+  void aGroupThatIsTooHeavyForAnyMachineDoesNotGoRound(RepetitionInfo repetition) {
+    Simulation world = loaded(9 + repetition.getCurrentRepetition(), 5, 16);
     long epoch = world.metadata.truth().epochOf(Context.groupLog(0));
     Fleet fleet = new Fleet(world);
     for (int i = 0; i < 31; i++) {
