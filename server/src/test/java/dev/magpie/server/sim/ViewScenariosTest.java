@@ -52,6 +52,26 @@ class ViewScenariosTest {
     judge.demandAll();
   }
 
+  /** A new publisher comes to the first label before its first look at the definitions. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aViewThatIsDefinedJustBeforeTheFirstLabelLosesNoWindow(int seed) {
+    Simulation world = Scenario.settled(seed, Plan.of(3, 500, 8000));
+    ViewJudge judge = new ViewJudge(world);
+    world.sources.forEach(Source::endEachWindow);
+    world.sources.forEach(source -> source.retryWithin(100));
+    world.scheduler.runFor(2000 - world.scheduler.timeOfDayMs() % 500);
+    judge.defineViews();
+    world.scheduler.runFor(300);
+    world.hosts.forEach(Host::crash);
+    world.scheduler.runFor(400);
+    world.sources.forEach(Source::sendLabels);
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+
+    judge.demandAll();
+  }
+
   /** The owners have dropped their recorders by then, so the replays must outrun the clock. */
   @ParameterizedTest
   @ValueSource(ints = {250, 500})

@@ -53,6 +53,7 @@ public final class Views {
     this.fold = new ViewFold(context, loop, feed, groups, catalog, parts);
     this.archive = rollups.views();
     groups.recordViews(catalog::knownViews);
+    feed.lookForViewsBy(() -> catalog.latest().thenRun(this::wantDefinedViews));
   }
 
   public ViewCatalog catalog() {
@@ -96,15 +97,15 @@ public final class Views {
 
   private void watchForDefinitions() {
     if (feed.viewsFrom() == ResultFeed.NO_VIEWS && context.format() >= Version.FORMAT) {
-      catalog
-          .cached()
-          .thenAccept(
-              all ->
-                  feed.wantViewsFrom(
-                      all.stream()
-                          .mapToLong(one -> one.definition().fromWindow())
-                          .min()
-                          .orElse(ResultFeed.NO_VIEWS)));
+      catalog.cached().thenRun(this::wantDefinedViews);
     }
+  }
+
+  private void wantDefinedViews() {
+    feed.wantViewsFrom(
+        catalog.known().stream()
+            .mapToLong(one -> one.definition().fromWindow())
+            .min()
+            .orElse(ResultFeed.NO_VIEWS));
   }
 }

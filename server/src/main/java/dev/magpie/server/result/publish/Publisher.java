@@ -8,6 +8,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.window.WindowCounts;
@@ -44,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class Publisher {
   /** More overdue windows than this take megabytes, though most of their results are empty. */
   public static final long LONG_BACKLOG = 1000;
+
+  /** The cluster's first result with a label waits so long for the voters, at most. */
+  private static final long DEFINITIONS_WAIT_MS = 200;
 
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
@@ -387,23 +391,37 @@ public final class Publisher {
     collector.missingGroups().stream()
         .filter(collector::hasLost)
         .forEach(group -> lossPassedMs[group] = loop.nowMs());
+    folding = true;
+    Steps.note(context, window, "gathered", term.log());
+    CompletableFuture<Prepared> made =
+        CompletableFuture.completedFuture(parts)
+            .thenComposeAsync(all -> prepare(window, all), context.compute());
+    boolean labelled = parts.stream().anyMatch(WindowPart::labelled);
+    if (viewsFrom == ResultFeed.NO_VIEWS && labelled) {
+      // Where views begin is decided once, so a definition that is learnt later would lose windows.
+      made =
+          made.thenCombine(
+              Futures.doneOrAfter(feed.lookForViews(), loop, DEFINITIONS_WAIT_MS),
+              (prepared, looked) -> prepared);
+    }
+    term.after(
+        made,
+        prepared -> {
+          beginViews(window, labelled);
+          overflow.put(
+              prepared.json(),
+              prepared.summary().inline().length + prepared.baseline().length,
+              ref -> append(collector, prepared, ref));
+        });
+  }
+
+  private void beginViews(long window, boolean labelled) {
     long wanted = feed.viewsWantedFrom();
-    if (viewsFrom == ResultFeed.NO_VIEWS
-        && (wanted <= window || parts.stream().anyMatch(WindowPart::labelled))) {
+    if (viewsFrom == ResultFeed.NO_VIEWS && (wanted <= window || labelled)) {
       // A definition may be learnt late. A restored one is older than the cluster.
       long earliest = Math.max(context.firstWindow(), window - LONG_BACKLOG);
       viewsFrom = Math.max(earliest, Math.min(window, wanted));
     }
-    folding = true;
-    Steps.note(context, window, "gathered", term.log());
-    term.after(
-        CompletableFuture.completedFuture(parts)
-            .thenComposeAsync(all -> prepare(window, all), context.compute()),
-        prepared ->
-            overflow.put(
-                prepared.json(),
-                prepared.summary().inline().length + prepared.baseline().length,
-                ref -> append(collector, prepared, ref)));
   }
 
   private void append(WindowCollector collector, Prepared prepared, Overflow.Ref chunks) {

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,8 @@ public final class ResultFeed {
   private volatile List<String> waitingFor = List.of();
   private volatile long viewsFrom = NO_VIEWS;
   private volatile long viewsWantedFrom = NO_VIEWS;
+  private volatile Supplier<CompletableFuture<?>> viewsLook =
+      () -> CompletableFuture.completedFuture(null);
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
@@ -179,6 +182,15 @@ public final class ResultFeed {
   /** Has views begin with the next result, even without labels. */
   public void wantViewsFrom(long window) {
     viewsWantedFrom = window;
+  }
+
+  /** The look reads the definitions, and calls {@link #wantViewsFrom} before it completes. */
+  public void lookForViewsBy(Supplier<CompletableFuture<?>> look) {
+    viewsLook = look;
+  }
+
+  CompletableFuture<?> lookForViews() {
+    return viewsLook.get();
   }
 
   long viewsWantedFrom() {
