@@ -144,3 +144,7 @@ So clients had left their slow owners, and others forwarded the same batches to 
 
 - In two windows at 75 M/s all groups closed late on idle servers, so they waited for a slow machine of the senders.
 - The collector does not matter. Its pauses took 20 ms on average with the default heap and 29 ms with 4 GB, and two of about 4,000 took over 100 ms.
+
+## With shedding to the roomiest nodes, and clients that stay
+
+Does the collapse end if late nodes may all shed, or only if clients also stay with a slow owner? One cluster runs both builds in turn, so that they meet the same hosts.
