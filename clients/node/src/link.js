@@ -5,7 +5,7 @@ import { ClusterClock, nowMs } from "./clock.js";
 import { opening, ReplyReader } from "./wire.js";
 
 /** @import { Answer, Greeting } from "./wire.js" */
-/** @typedef {{windowMs: number, roundTripMs: number, clock: ClusterClock, socket: net.Socket}} Link */
+/** @typedef {{windowMs: number, roundTripMs: number, quietMs: number, clock: ClusterClock, socket: net.Socket}} Link */
 
 /**
  * @typedef {object} Listener It gets no reply or failure after it has hung up.
@@ -49,7 +49,7 @@ export function connect(node, credentials, lastClock, listener) {
           listener.answered(reply);
         } else {
           const clock = new ClusterClock(reply.timeMs, askedAtMs, nowMs(), lastClock);
-          listener.greeted(reply, { windowMs: reply.windowMs, roundTripMs: nowMs() - askedAtMs, clock, socket });
+          listener.greeted(reply, { windowMs: reply.windowMs, roundTripMs: nowMs() - askedAtMs, quietMs: 0, clock, socket });
         }
       }
     } catch (failure) {

@@ -16,7 +16,7 @@ import { encodeRows, isCoded, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRA
 /** @import { Answer, Greeting } from "./wire.js" */
 
 const MAX_UNSETTLED = 16;
-// A node that holds a batch says so at least five times a second. Each timeout doubles the next.
+// A node that holds a batch says so at least five times a second, unless it has announced a longer silence. Each timeout doubles the next.
 const MIN_TIMEOUT_MS = 400;
 const MAX_CONNECT_TIMEOUT_MS = 3_200;
 const MAX_SILENCE_MS = 12_800;
@@ -237,7 +237,7 @@ export class Sender {
 
   /** @param {Link} link */
   #giveUpAtMs(link) {
-    return this.#awaitsReply() ? Math.min(this.#heardAtMs + this.#silenceMs + link.roundTripMs, this.#advancedAtMs + STUCK_MS) : Infinity;
+    return this.#awaitsReply() ? Math.min(this.#heardAtMs + this.#silenceMs + link.quietMs + link.roundTripMs, this.#advancedAtMs + STUCK_MS) : Infinity;
   }
 
   /**
@@ -337,6 +337,7 @@ export class Sender {
   #take(answer) {
     if (answer.sequence === NO_SEQUENCE && answer.status !== 200) throw new Error(answer.detail);
     this.#heard();
+    if (this.#link) this.#link.quietMs = answer.quietMs ?? this.#link.quietMs;
     if (answer.betterNode) this.#nodes.hinted(answer.betterNode, answer.status === 200);
     const batch = this.#outbox.sent.get(answer.sequence);
     if (!batch?.inFlight) return;

@@ -38,7 +38,7 @@ const ROWS_FORM = 3;
  * A receipt, which has the status 200, or a refusal. A refusal that lists withdrawn events has a receipt for the others.
  * @typedef {{sequence: number, status: number, field: string, detail: string, betterNode: string,
  *   withdrawn: number[], saved: number, redated: number, timeMs?: number, barredRegions?: Set<string>,
- *   intervalMs?: number, pieces?: Piece[]}} Answer
+ *   intervalMs?: number, pieces?: Piece[], quietMs?: number}} Answer
  */
 
 /** @param {string | undefined} token */
@@ -129,7 +129,8 @@ function readReply(reader) {
   if (kind === 1) {
     const saved = { sequence, status: 200, field: "", detail: "", withdrawn: [], ...readReceipt(reader), betterNode: reader.optionalText() };
     const [timeMs, intervalMs] = [reader.optionalUnsigned(), reader.optionalUnsigned()];
-    return { ...saved, timeMs, intervalMs, pieces: reader.list(() => readPiece(reader), reader.optionalUnsigned()) };
+    const pieces = reader.list(() => readPiece(reader), reader.optionalUnsigned());
+    return { ...saved, timeMs, intervalMs, pieces, quietMs: reader.optionalUnsigned() };
   }
   if (kind !== 2) throw new Error("it sent an unknown kind of reply");
   const refusal = { sequence, status: reader.unsigned(), field: reader.text(), detail: reader.text(), betterNode: reader.optionalText() };

@@ -28,6 +28,7 @@ class Link:
     def __init__(self, node: Address, credentials: Credentials | None, timeout_ms: int, last_clock: ClusterClock | None) -> None:
         self._pid = os.getpid()
         self._received = bytearray()
+        self.quiet_ms = 0
         self.unwritten: deque[memoryview] = deque()
         self.socket = _dial(node, timeout_ms)
         try:

@@ -19,7 +19,7 @@ from ._settings import Settings
 from ._watermark import Gaps, Watermark
 
 _MAX_UNSETTLED = 16
-# A node that holds a batch says so at least five times a second. Each timeout doubles the next.
+# A node that holds a batch says so at least five times a second, unless it has announced a longer silence. Each timeout doubles the next.
 _MIN_TIMEOUT_MS = 400
 _MAX_CONNECT_TIMEOUT_MS = 3_200
 _MAX_SILENCE_MS = 12_800
@@ -234,7 +234,7 @@ class Sender:
         return any(batch.in_flight for batch in self.outbox.sent.values())
 
     def _give_up_at_ms(self, link: Link) -> int:
-        return min(self._heard_at_ms + self._silence_ms + link.round_trip_ms, self._advanced_at_ms + _STUCK_MS)
+        return min(self._heard_at_ms + self._silence_ms + link.quiet_ms + link.round_trip_ms, self._advanced_at_ms + _STUCK_MS)
 
     def _next_cut_ms(self, link: Link, now: int) -> int:
         """At the interval, or as soon as the watermark can end a window."""
@@ -327,6 +327,8 @@ class Sender:
         if answer.sequence == _wire.NO_SEQUENCE and answer.status != 200:
             raise ConnectionError(answer.detail)
         self._heard_at_ms = now_ms()
+        if answer.status == 200 and self._link:
+            self._link.quiet_ms = answer.quiet_ms
         if answer.better_node:
             self._nodes.hinted(answer.better_node, by_receipt=answer.status == 200)
         batch = self.outbox.sent.get(answer.sequence)

@@ -51,6 +51,7 @@ class Answer:
     barred_regions: frozenset[bytes] = frozenset()
     interval_ms: int = 0  # that the node asks for between batches
     pieces: tuple[Piece, ...] = ()
+    quiet_ms: int = 0  # by which the node's silences may be longer than usual
 
 
 def opening(token: str | None) -> bytes:
@@ -114,7 +115,7 @@ def _read_reply(reader: Reader) -> Greeting | Answer:
     if kind == 1:
         receipt, better_node, time_ms, interval_ms = _read_receipt(reader), reader.optional_text(), reader.optional_unsigned(), reader.optional_unsigned()
         pieces = tuple(Piece.read(reader) for _ in range(reader.optional_unsigned()))
-        return Answer(sequence, 200, "", "", better_node, [], *receipt, time_ms, interval_ms=interval_ms, pieces=pieces)
+        return Answer(sequence, 200, "", "", better_node, [], *receipt, time_ms, interval_ms=interval_ms, pieces=pieces, quiet_ms=reader.optional_unsigned())
     if kind == 2:
         refusal = sequence, reader.unsigned(), reader.text(), reader.text(), reader.optional_text()
         if not reader.has_more():

@@ -13,6 +13,7 @@ final class Patience {
   /** A node that holds a batch says so this often, so a shorter silence tells nothing. */
   private static final long USUAL_SILENCE_MS = 150;
 
+  private static final int TIMEOUTS_PER_STAY = 4;
   private static final int MAX_DOUBLINGS = 3;
   private static final long MIN_PAUSE_MS = 40;
   private static final long MAX_PAUSE_MS = 2_000;
@@ -26,6 +27,8 @@ final class Patience {
   private final RandomGenerator random;
   private double meanMs;
   private double deviationMs;
+  private long quietMs;
+  private boolean crowded;
   private int doublings;
   private long troubleSinceMs = NO_TROUBLE;
 
@@ -41,19 +44,45 @@ final class Patience {
   }
 
   /** While a result waits for this client. At other times a move is only a cost. */
-  long hurriedTimeoutMs() {
+  private long hurriedTimeoutMs() {
     return timeoutMs(minTimeoutMs * 5 / 8);
   }
 
   /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
   private long timeoutMs(long leastMs) {
     long usualMs = Math.max(leastMs, (long) (1.5 * meanMs + 4 * deviationMs));
-    return Math.min(usualMs << doublings, Math.max(minTimeoutMs, MAX_TIMEOUT_MS));
+    return atMostLongest(usualMs << doublings);
+  }
+
+  /** How long the current node may be silent before the client asks another. */
+  long silenceMs(boolean hurried) {
+    return atMostLongest(quietMs + (hurried ? hurriedTimeoutMs() : timeoutMs()));
+  }
+
+  /**
+   * How long it may be silent although others say that it still owns the group. Then the fault may
+   * be in this client's way to it. But a node that is short of room is more likely slow.
+   */
+  long stayMs() {
+    return atMostLongest(crowded ? MAX_TIMEOUT_MS : quietMs + TIMEOUTS_PER_STAY * timeoutMs());
+  }
+
+  private long atMostLongest(long waitMs) {
+    return Math.min(waitMs, Math.max(minTimeoutMs, MAX_TIMEOUT_MS));
+  }
+
+  /** The current node says how much longer than usual it may be silent. */
+  void learnQuiet(long extraMs) {
+    quietMs = extraMs;
+  }
+
+  void learnCrowded(boolean shortOfRoom) {
+    crowded = shortOfRoom;
   }
 
   /** A node that owed a reply has given a receipt, or said that it holds the batch. */
   void heardAfter(long silenceMs) {
-    long sampleMs = Math.max(silenceMs, leastSilenceMs);
+    long sampleMs = Math.max(silenceMs - quietMs, leastSilenceMs);
     deviationMs += (Math.abs(sampleMs - meanMs) - deviationMs) / 4;
     meanMs += (sampleMs - meanMs) / 8;
     calm();

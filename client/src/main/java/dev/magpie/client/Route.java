@@ -1,6 +1,8 @@
 package dev.magpie.client;
 
 import dev.magpie.client.Host.Link;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,18 +22,32 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Any node will do after a failure, since it holds the batches until their group has a new owner
  * and then passes them on. The one that will be that owner is tried first, if it is known.
+ *
+ * <p>But to go round an owner that is only slow would double its work. So after a silence the other
+ * node gets a question at first, and no batch. Its link is a spare, until it names another owner or
+ * the silence has lasted much longer.
  */
 final class Route {
   private static final Logger LOG = LoggerFactory.getLogger(Route.class);
   private static final long HINT_GAP_MS = 2_000;
   private static final int MAX_CANDIDATES = 3;
   private static final long KEEP_OLDEST_MS = 20_000;
+  private static final long KEEP_SPARE_MS = 30_000;
+
+  /** Hears that another link has become the current one. */
+  interface Mover {
+    void moved(Reply.Greeting greeting, long greetedAtMs);
+  }
+
+  private record Greeted(Link link, Reply.Greeting greeting, long atMs) {}
 
   private final Function<String, Link> connect;
   private final NodeBook nodes;
   private final Patience patience;
   private final RandomGenerator random;
   private final boolean discover;
+  private final String source;
+  private final Mover mover;
 
   // Oldest first. One that is slow to greet gets a rival, and stays: a busy node that was always
   // hung up on would spend all its time on handshakes.
@@ -40,6 +56,13 @@ final class Route {
   private @Nullable Link previous;
   private @Nullable Link oldest;
   private long keepOldestUntilMs;
+  private @Nullable Greeted spare;
+  private long keepSpareUntilMs;
+  // Of the present silence: whether the spare has answered, the owner that it has named, and when
+  // the current node is left in any case.
+  private boolean answered;
+  private @Nullable String owner;
+  private long leaveAtMs;
   // Unless it is given, that of the first greeting, which comes from a given URL. Any address can
   // lead to a node of another cluster, whose receipts would be for events that our results never
   // count.
@@ -57,7 +80,10 @@ final class Route {
       NodeBook nodes,
       Patience patience,
       RandomGenerator random,
-      Settings settings) {
+      Settings settings,
+      Mover mover) {
+    this.mover = mover;
+    this.source = settings.source();
     this.random = random;
     this.connect = connect;
     this.nodes = nodes;
@@ -76,6 +102,21 @@ final class Route {
 
   /** Does what is due, and returns when more will be. */
   long advance(long nowMs) {
+    if (spare != null && searching) {
+      if (current == null || (answered && nowMs >= leaveAtMs)) {
+        moveTo(spare, nowMs);
+      } else if (answered) {
+        return leaveAtMs;
+      } else if (nowMs < connectAtMs) {
+        return connectAtMs;
+      } else {
+        nodes.failed(spare.link.url(), nowMs);
+        patience.timedOut();
+        closeSpare();
+      }
+    } else if (nowMs >= keepSpareUntilMs) {
+      closeSpare();
+    }
     if (nowMs >= connectAtMs) {
       if (!candidates.isEmpty()) {
         LOG.debug("{}: no greeting", candidates.getLast().url());
@@ -95,18 +136,21 @@ final class Route {
 
   /** Time in which this process stood still is not held against a node. */
   void excuse(long stalledMs) {
-    connectAtMs += candidates.isEmpty() ? 0 : stalledMs;
+    connectAtMs += candidates.isEmpty() && spare == null ? 0 : stalledMs;
+    leaveAtMs += stalledMs;
   }
 
-  /** Returns whether the link has become the current one. */
-  boolean greeted(Link link, Reply.Greeting greeting, long nowMs) {
+  void greeted(Link link, Reply.Greeting greeting, long nowMs) {
     if (!candidates.contains(link)) {
       if (link.equals(current)) {
-        generation = Math.max(generation, greeting.generation());
+        if (greeting.generation() > generation) {
+          generation = greeting.generation();
+          closeSpare();
+        }
         // Now that it knows the source, it names the next owner of its group first.
         nodes.prefer(discover ? greeting.nodes() : List.of());
       }
-      return false;
+      return;
     }
     if (clusterId != null && !clusterId.equals(greeting.clusterId())) {
       Warnings.OTHER_CLUSTER.warn(
@@ -114,7 +158,7 @@ final class Route {
           link.url(),
           clusterId);
       broke(link, "it belongs to another cluster", nowMs);
-      return false;
+      return;
     }
     if (greeting.generation() < generation) {
       Warnings.OTHER_CLUSTER.warn(
@@ -122,14 +166,57 @@ final class Route {
           link.url(),
           generation);
       broke(link, "it knows only former voters", nowMs);
-      return false;
+      return;
     }
     clusterId = greeting.clusterId();
     generation = greeting.generation();
-    nodes.prefer(List.of());
     if (discover) {
       nodes.learn(greeting.nodes());
     }
+    candidates.remove(link);
+    Greeted greeted = new Greeted(link, greeting, nowMs);
+    if (searching
+        && current != null
+        && nowMs < leaveAtMs
+        && discover
+        && greeting.form() >= Batch.CODED_FORM
+        && !link.url().equals(owner)) {
+      spare = greeted;
+      ask(link, nowMs);
+    } else {
+      moveTo(greeted, nowMs);
+    }
+  }
+
+  private void ask(Link link, long nowMs) {
+    closeCandidates();
+    answered = false;
+    connectAtMs = nowMs + patience.timeoutMs();
+    keepSpareUntilMs = nowMs + KEEP_SPARE_MS;
+    link.send(Frames.question(source));
+  }
+
+  /** The answer to the question, or news of a change. Null if no one node is the best. */
+  void heardOfOwner(Link link, @Nullable String url, long nowMs) {
+    if (spare == null || !link.equals(spare.link) || !searching || current == null) {
+      return;
+    }
+    answered = true;
+    if (url == null || url.equals(link.url())) {
+      moveTo(spare, nowMs);
+    } else if (!url.equals(current.url()) && !nodes.shuns(url, nowMs)) {
+      closeSpare();
+      owner = url;
+      approach(url, nowMs);
+    }
+  }
+
+  private void moveTo(Greeted next, long nowMs) {
+    if (next.equals(spare)) {
+      spare = null;
+    }
+    closeSpare();
+    nodes.prefer(List.of());
     if (current != null) {
       leave(current, nowMs);
     }
@@ -137,17 +224,22 @@ final class Route {
       // A failed node's clients all come at once. Their next handshakes can wait, and spread out.
       hintsFromMs = nowMs + random.nextLong(HINT_GAP_MS);
     }
-    current = link;
-    candidates.remove(link);
+    current = next.link;
     endSearch();
-    return true;
+    mover.moved(next.greeting, next.atMs);
   }
 
   /** The current node has given a receipt, so it works, even if it had stalled. */
   void confirmed(Link link, long nowMs) {
     nodes.works(link.url(), nowMs);
     closeEarlierLinks();
+    stayWith(link);
+  }
+
+  /** The current node has spoken, so a search for another is over. */
+  void stayWith(Link link) {
     if (searching) {
+      nodes.forgive(link.url());
       endSearch();
     }
   }
@@ -173,14 +265,18 @@ final class Route {
     }
   }
 
-  /** The current node has saved nothing for too long. It is used until another greets. */
-  void stalled(long nowMs) {
+  /** The current node has saved nothing for too long. It is used until another takes its place. */
+  void stalled(long stayUntilMs, long nowMs) {
     if (current != null) {
       LOG.debug("{} saves nothing; looking for another node", current.url());
       nodes.failed(current.url(), nowMs);
       patience.timedOut();
       searching = true;
+      leaveAtMs = stayUntilMs;
       connectAtMs = candidates.isEmpty() ? nowMs : connectAtMs;
+      if (spare != null) {
+        ask(spare.link, nowMs);
+      }
     }
   }
 
@@ -189,6 +285,8 @@ final class Route {
     if (link.equals(current)) {
       current = null;
       searching = true;
+    } else if (spare != null && link.equals(spare.link)) {
+      spare = null;
     } else if (!candidates.remove(link)) {
       return;
     }
@@ -231,10 +329,19 @@ final class Route {
     hangUp(current);
     current = null;
     closeCandidates();
+    closeSpare();
+  }
+
+  private void closeSpare() {
+    if (spare != null) {
+      spare.link.close();
+      spare = null;
+    }
   }
 
   private void endSearch() {
     searching = false;
+    owner = null;
     closeCandidates();
   }
 

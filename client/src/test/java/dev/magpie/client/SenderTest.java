@@ -1,5 +1,6 @@
 package dev.magpie.client;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.client.SimulatedHost.Node;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timing of batches, retries and moves, in simulated time. */
 class SenderTest {
@@ -1114,6 +1116,144 @@ class SenderTest {
     }
   }
 
+  /** Its node owns its group, and c would take that over. */
+  private static World atItsOwner(long seed) {
+    World world = new World(seed, 100);
+    world.host.makeOwner("a");
+    world.load(1000);
+    world.host.nameNext("a", "c");
+    world.load(100);
+    return world;
+  }
+
+  @Test
+  void anOwnerThatIsOnlySlowIsNotLeftAndOneSpareLinkServesForAllItsSilences() {
+    World world = atItsOwner(1);
+    for (int stall = 0; stall < 5; stall++) {
+      world.a.saveMs = 2000;
+      world.load(2000);
+      world.a.saveMs = 15;
+      world.load(10_000);
+    }
+
+    assertThat(world.host.questions).isEqualTo(5);
+    assertThat(world.c.connections).isOne();
+    assertThat(world.sender.stats().retries() + world.sender.stats().moves()).isZero();
+    world.assertAllSavedOnce();
+    assertThat(world.host.openLinks()).isOne();
+  }
+
+  @Test
+  void aSilentOwnersClientHasSentAllToItsSuccessorAMomentAfterTheClaim() {
+    for (int seed = 0; seed < 40; seed++) {
+      World world = atItsOwner(seed);
+      String successor = seed % 2 == 0 ? "c" : "b";
+      world.a.state = State.PAUSED;
+      world.load(750 + 30L * seed);
+      assertThat(world.b.batches + world.c.batches).isZero();
+
+      world.host.makeOwner(successor);
+      world.host.run(10);
+
+      assertThat(world.sender.node()).contains(successor);
+      assertThat(world.host.stored.keySet())
+          .isEqualTo(LongStream.range(0, world.host.sent()).boxed().collect(toSet()));
+      world.assertAllSavedOnce();
+      assertThat(world.sender.stats().moves()).isOne();
+    }
+  }
+
+  @Test
+  void aClientThatAloneCannotReachItsOwnerGoesRoundItWhileItsWindowWaits() {
+    for (int wishedMs : new int[] {0, 1000}) {
+      World world = atItsOwner(1);
+      world.a.wishedIntervalMs = wishedMs;
+      world.load(1000);
+      world.a.state = State.PAUSED;
+      world.load(wishedMs == 0 ? 4 * 600 + 110 : 4000 + 1010);
+
+      assertThat(world.sender.node()).contains("c");
+      world.assertAllSavedOnce();
+    }
+  }
+
+  @Test
+  void aSilentNodeThatOnlyForwardsIsLeftForTheOwnerAtOnce() {
+    World world = atItsOwner(1);
+    world.host.makeOwner("b");
+    world.a.state = State.PAUSED;
+    world.load(720);
+
+    assertThat(world.sender.node()).contains("b");
+    assertThat(world.c.batches).isZero();
+  }
+
+  @Test
+  void aSpareThatHasFallenSilentTooIsReplaced() {
+    World world = atItsOwner(1);
+    world.a.saveMs = 1000;
+    world.load(1000);
+    world.a.saveMs = 15;
+    world.load(10_000);
+    assertThat(world.host.openLinks()).isEqualTo(2);
+
+    world.a.state = State.PAUSED;
+    world.c.state = State.PAUSED;
+    world.host.makeOwner("b");
+    // Its least timeout, the doubled one, and the next cut.
+    world.load(600 + 1200 + 120);
+
+    assertThat(world.sender.node()).contains("b");
+    assertThat(world.c.batches).isZero();
+  }
+
+  @Test
+  void aSpareTakesOverFromAKilledNodeAndItsOldGreetingStillGivesTheClustersTime() {
+    World world = atItsOwner(1);
+    world.a.saveMs = 1000;
+    world.load(1000);
+    world.a.saveMs = 15;
+    world.load(10_000);
+    world.host.kill("a");
+    world.load(1000);
+
+    assertThat(world.sender.node()).contains("c");
+    assertThat(world.c.connections).isOne();
+    assertThat(world.host.stored.values())
+        .allMatch(
+            one -> one.atMs() + world.host.clusterAheadMs - one.batch().retryInfo().madeMs() < 200);
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseGetsNoQuestion() {
+    World world = new World();
+    world.host.nodes.values().forEach(node -> node.form = Batch.CODED_FORM - 1);
+    world.host.makeOwner("a");
+    world.load(1000);
+    world.a.state = State.PAUSED;
+    world.load(720);
+
+    assertThat(world.host.questions).isZero();
+    assertThat(world.sender.node()).get().isNotEqualTo("a");
+  }
+
+  @Test
+  void aSilenceThatWasAnnouncedIsBorneUntilTheNodeIsPromptAgain() {
+    World world = new World();
+    world.a.quietMs = 1850;
+    world.load(1000);
+    world.a.saveMs = 2200;
+    world.load(5000);
+    assertThat(world.b.connections + world.c.connections).isZero();
+
+    world.a.saveMs = 15;
+    world.a.quietMs = 0;
+    world.load(5000);
+    world.a.state = State.PAUSED;
+    world.load(720);
+    assertThat(world.sender.node()).get().isNotEqualTo("a");
+  }
+
   @Test
   void aSilentNodeIsLeftSoonerWhileAResultWaits() {
     assertThat(nodeAfterSilence(SimulatedHost.WINDOW_MS / 2, 15)).contains("a");
@@ -1138,8 +1278,9 @@ class SenderTest {
     return world.sender.node();
   }
 
-  @Test
-  void everyEventIsSavedOnceThroughRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyEventIsSavedOnceThroughRandomFaults(boolean hasOwners) {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       World world = new World(seed, 100);
@@ -1156,6 +1297,9 @@ class SenderTest {
           case 5 -> node.hint = urls.get(random.nextInt(3));
           case 6 -> world.host.freeze(random.nextInt(2_000));
           default -> world.heal();
+        }
+        if (hasOwners && random.nextInt(4) == 0) {
+          world.host.makeOwner(urls.get(random.nextInt(3)));
         }
         world.load(random.nextInt(1_500));
       }

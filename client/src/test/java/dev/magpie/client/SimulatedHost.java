@@ -3,6 +3,7 @@ package dev.magpie.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.ListPiece;
 import dev.magpie.protocol.ListProgress;
 import dev.magpie.protocol.NameList;
@@ -38,6 +39,7 @@ final class SimulatedHost implements Host {
     long saveMs = 15;
     // If positive, it says this often that it holds a batch, until it has saved it.
     long heldEveryMs;
+    int quietMs;
     @Nullable String hint;
     Function<Batch, @Nullable Refusal> refuse = batch -> null;
     int form = Batch.CODED_FORM;
@@ -64,6 +66,9 @@ final class SimulatedHost implements Host {
   private final List<Pipe> pipes = new ArrayList<>();
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::order));
+  int questions;
+  // Null if no one node owns the source's shards.
+  private @Nullable String owner;
   private long nowMs;
   private long order;
   private long timer;
@@ -77,8 +82,20 @@ final class SimulatedHost implements Host {
     pipes.stream().filter(pipe -> pipe.url.equals(url)).forEach(Pipe::reset);
   }
 
+  /** All nodes learn of it at once, and tell those that have asked. */
+  void makeOwner(String url) {
+    owner = url;
+    pipes.stream()
+        .filter(pipe -> nowMs < pipe.askedAtMs + Frames.QUESTION_MS)
+        .forEach(pipe -> pipe.reply(node(pipe.url).roundTripMs / 2, new Reply.Owner(url)));
+  }
+
   long clusterTimeMs() {
     return nowMs + clusterAheadMs;
+  }
+
+  int sent() {
+    return sent.size();
   }
 
   long openLinks() {
@@ -174,6 +191,7 @@ final class SimulatedHost implements Host {
     final String url;
     final Guest guest;
     boolean open = true;
+    long askedAtMs = -Frames.QUESTION_MS;
 
     Pipe(String url, Guest guest) {
       this.url = url;
@@ -192,6 +210,12 @@ final class SimulatedHost implements Host {
 
     @Override
     public void send(byte[] bytes) {
+      if (Frames.sourceAskedFor(bytes) != null) {
+        questions++;
+        askedAtMs = nowMs;
+        reply(node(url).roundTripMs, new Reply.Owner(owner));
+        return;
+      }
       Batch batch = Batch.parse(bytes);
       long sequence = batch.id().sequence();
       assertThat(sent.computeIfAbsent(sequence, first -> bytes.clone())).isEqualTo(bytes);
@@ -217,7 +241,7 @@ final class SimulatedHost implements Host {
       }
       stored.putIfAbsent(sequence, new Stored(batch, nowMs + node.roundTripMs / 2, bytes.length));
       for (long ms = node.heldEveryMs; ms > 0 && ms < node.saveMs; ms += node.heldEveryMs) {
-        reply(node.roundTripMs + ms, new Reply.Held(node.hint));
+        reply(node.roundTripMs + ms, new Reply.Held(node.hint, node.quietMs));
       }
       Receipt receipt = new Receipt(batch.size(), List.of());
       List<ListPiece> pieces = nextPiece(node.offered, batch.heldList());
@@ -232,7 +256,8 @@ final class SimulatedHost implements Host {
               node.hint,
               flushes ? arrivalMs + takesMs : 0,
               node.wishedIntervalMs,
-              pieces));
+              pieces,
+              node.quietMs));
     }
 
     private static List<ListPiece> nextPiece(NameList offered, @Nullable ListProgress held) {

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * greeting = 0 windowMs 0 timeMs clusterId nodes generation [form]
- * saved    = 1 sequence 0 receipt [betterNode [timeMs [intervalMs pieceCount piece*]]]
+ * saved    = 1 sequence 0 receipt [betterNode [timeMs [intervalMs pieceCount piece* [quietMs]]]]
  * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt [barred]]]
  * held     = a saved for no sequence, with an empty receipt
+ * owner    = 3 url
  * receipt  = saved redatedCount (index windowStep)*
  * piece    = listId index count bytes
  * nodes    = count url*
@@ -79,8 +80,9 @@ public sealed interface Reply {
    * @param timeMs the cluster's time at this reply, or 0 if it is not told
    * @param intervalMs how long the node asks the sender to wait between batches, or 0 for as long
    *     as the sender likes
-   * @param pieces of the list that the sender should use, in order. These last two are only for a
-   *     batch of {@link Batch#CODED_FORM}
+   * @param pieces of the list that the sender should use, in order
+   * @param quietMs how much longer than usual the node may be silent from now on, while it owes a
+   *     reply. These last three are only for a sender of {@link Batch#CODED_FORM}
    */
   record Saved(
       long sequence,
@@ -88,7 +90,8 @@ public sealed interface Reply {
       @Nullable String betterNode,
       long timeMs,
       int intervalMs,
-      List<ListPiece> pieces)
+      List<ListPiece> pieces,
+      int quietMs)
       implements Reply {
     private static final int KIND = 1;
 
@@ -96,8 +99,18 @@ public sealed interface Reply {
       pieces = List.copyOf(pieces);
     }
 
+    public Saved(
+        long sequence,
+        Receipt receipt,
+        @Nullable String betterNode,
+        long timeMs,
+        int intervalMs,
+        List<ListPiece> pieces) {
+      this(sequence, receipt, betterNode, timeMs, intervalMs, pieces, 0);
+    }
+
     public Saved(long sequence, Receipt receipt, @Nullable String betterNode, long timeMs) {
-      this(sequence, receipt, betterNode, timeMs, 0, List.of());
+      this(sequence, receipt, betterNode, timeMs, 0, List.of(), 0);
     }
 
     public Saved(long sequence, Receipt receipt, @Nullable String betterNode) {
@@ -108,7 +121,7 @@ public sealed interface Reply {
     public byte[] toBytes() {
       ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(0);
       writeReceipt(receipt, out);
-      boolean advises = intervalMs != 0 || !pieces.isEmpty();
+      boolean advises = intervalMs != 0 || !pieces.isEmpty() || quietMs != 0;
       if (timeMs == 0 && !advises) {
         return endWith(betterNode, out);
       }
@@ -117,7 +130,7 @@ public sealed interface Reply {
         out.unsigned(intervalMs).unsigned(pieces.size());
         pieces.forEach(piece -> piece.writeTo(out));
       }
-      return out.toBytes();
+      return (quietMs == 0 ? out : out.unsigned(quietMs)).toBytes();
     }
 
     private static Reply read(ByteSource in) {
@@ -131,9 +144,10 @@ public sealed interface Reply {
       for (int left = in.hasMore() ? in.count() : 0; left > 0; left--) {
         pieces.add(ListPiece.read(in));
       }
+      int quietMs = in.hasMore() ? atMost(Integer.MAX_VALUE, in.unsigned()) : 0;
       return sequence == Frames.NO_SEQUENCE
-          ? new Held(betterNode)
-          : new Saved(sequence, receipt, betterNode, timeMs, intervalMs, pieces);
+          ? new Held(betterNode, quietMs)
+          : new Saved(sequence, receipt, betterNode, timeMs, intervalMs, pieces, quietMs);
     }
   }
 
@@ -141,10 +155,25 @@ public sealed interface Reply {
    * The node has the client's batches in line, and their group is at work. It is written as a
    * receipt for no batch, which any client takes for a sign of life.
    */
-  record Held(@Nullable String betterNode) implements Reply {
+  record Held(@Nullable String betterNode, int quietMs) implements Reply {
     @Override
     public byte[] toBytes() {
-      return new Saved(Frames.NO_SEQUENCE, new Receipt(0, List.of()), betterNode).toBytes();
+      Receipt none = new Receipt(0, List.of());
+      return new Saved(Frames.NO_SEQUENCE, none, betterNode, 0, 0, List.of(), quietMs).toBytes();
+    }
+  }
+
+  /**
+   * The answer to a {@linkplain Frames#question question}.
+   *
+   * @param url of the node that owns all of the source's shards, if one does and it takes events
+   */
+  record Owner(@Nullable String url) implements Reply {
+    private static final int KIND = 3;
+
+    @Override
+    public byte[] toBytes() {
+      return new ByteSink(64).unsigned(KIND).text(orEmpty(url)).toBytes();
     }
   }
 
@@ -203,6 +232,7 @@ public sealed interface Reply {
       case Greeting.KIND -> Greeting.read(in);
       case Saved.KIND -> Saved.read(in);
       case Refused.KIND -> Refused.read(in);
+      case Owner.KIND -> new Owner(orNull(in.text()));
       default -> throw ByteSource.malformed("unknown kind of reply");
     };
   }

@@ -21,6 +21,10 @@ class FramesTest {
             new Reply.Greeting(10_000, List.of(), 0, "a-cluster", 0, Batch.CODED_FORM),
             new Reply.Saved(7, RECEIPT, "http://b:2"),
             new Reply.Saved(7, RECEIPT, null, 0, 2000, List.of()),
+            new Reply.Saved(7, RECEIPT, null, 0, 0, List.of(), 450),
+            new Reply.Held(null, 1850),
+            new Reply.Owner("http://b:2"),
+            new Reply.Owner(null),
             new Reply.Saved(7, RECEIPT, null, 5, 0, List.of(new ListPiece(-1, 1, 2, new byte[9]))),
             new Reply.Saved(0, new Receipt(1, List.of()), null))) {
       assertThat(Reply.parse(reply.toBytes())).isEqualTo(reply);

@@ -28,6 +28,7 @@ import dev.magpie.server.ingest.credit.Credits;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +132,12 @@ public interface Backend {
 
   /** The URL of the node that owns all of this source's shards, if that is one other node. */
   @Nullable String betterNodeFor(String source);
+
+  /**
+   * Gives, cheaply and at any time, the URL of the node that owns all of this source's shards, if
+   * one does and it takes events. For one thread.
+   */
+  Supplier<@Nullable String> ownerUrlOf(String source);
 
   /** The URL of another node that would take the source's group over, if it takes events. */
   default @Nullable String nextNodeFor(String source) {

@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
@@ -212,6 +213,21 @@ final class NodeBackend implements Backend {
   public @Nullable String betterNodeFor(String source) {
     String url = joined.isDone() ? parts().core().ingest().betterNodeFor(source) : null;
     return url != null && parts().fellows().mayName(url) ? url : null;
+  }
+
+  @Override
+  public Supplier<@Nullable String> ownerUrlOf(String source) {
+    int rowStart = layout().rowStartOf(source);
+    if (layout().spansGroups(rowStart)) {
+      return () -> null;
+    }
+    String log = Context.groupLog(layout().groupOf(rowStart));
+    return () -> {
+      Member owner = parts().core().context().directory().view().ownerOf(log);
+      return owner != null && owner.has(Role.INGEST) && parts().fellows().mayName(owner.url())
+          ? owner.url()
+          : null;
+    };
   }
 
   @Override

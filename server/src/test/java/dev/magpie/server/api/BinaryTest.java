@@ -144,6 +144,54 @@ class BinaryTest extends ServedApi {
     assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
   }
 
+  @Test
+  void aQuestionIsAnsweredWithTheOwnerAndAgainWhenThatChanges() throws Exception {
+    backend.ownerUrl = "http://first";
+    Socket socket = say(open(), frame(Frames.question("a")));
+    assertThat(read(socket)).isEqualTo(new Reply.Owner("http://first"));
+
+    backend.ownerUrl = "http://second";
+    assertThat(read(socket)).isEqualTo(new Reply.Owner("http://second"));
+
+    assertThat(read(say(socket, frame(batch(0, 1))))).isInstanceOf(Reply.Saved.class);
+    backend.ownerUrl = null;
+    Thread.sleep(100);
+    assertThat(read(say(socket, frame(batch(1, 1))))).isInstanceOf(Reply.Saved.class);
+    assertThat(read(say(socket, frame(Frames.question("a"))))).isEqualTo(new Reply.Owner(null));
+  }
+
+  @Test
+  void aQuestionThatIsCutShortOrTooLongEndsTheConnection() throws Exception {
+    assertEnds(say(open(), frame(Arrays.copyOf(Frames.question("abc"), 3))), Refusal.INVALID);
+    assertEnds(say(open(), frame(Frames.question("a".repeat(2000)))), Refusal.INVALID);
+  }
+
+  @Test
+  void noticesThinOutForAHeldSenderOfTheCodedFormAndForNoOther() throws Exception {
+    backend.takesCodedForm = true;
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> batch.id().sequence() == 0 ? slow : completedFuture(ONE);
+    Socket coded = say(open(), frame(codedBatch(0)));
+    Socket older = say(open(), frame(batch(0, 1)));
+    Socket other = open();
+    List<Integer> quiets = new ArrayList<>();
+    while (quiets.size() < 4) {
+      assertThat(read(say(other, frame(batch(1, 1))))).isInstanceOf(Reply.Saved.class);
+      if (coded.getInputStream().available() > 0) {
+        quiets.add(((Reply.Held) readAny(coded)).quietMs());
+      }
+    }
+
+    assertThat(quiets.get(3)).isGreaterThanOrEqualTo(1050);
+    assertThat(quiets).isSorted().startsWith(0);
+    for (int notices = 0; notices < 7; notices++) {
+      assertThat(((Reply.Held) readAny(older)).quietMs()).isZero();
+    }
+    slow.complete(ONE);
+    assertThat(((Reply.Saved) read(coded)).quietMs()).isGreaterThanOrEqualTo(400);
+    assertThat(((Reply.Saved) read(older)).quietMs()).isZero();
+  }
+
   private static byte[] codedBatch(long sequence) {
     BatchBuilder builder = new BatchBuilder();
     builder.add(sequence, new byte[] {'m'}, 0, 1, "r", 1, false);

@@ -237,6 +237,13 @@ final class MemoryBackend implements Backend, RegionRegistry {
     return List.of(OTHER_NODE);
   }
 
+  volatile @Nullable String ownerUrl;
+
+  @Override
+  public Supplier<@Nullable String> ownerUrlOf(String source) {
+    return () -> ownerUrl;
+  }
+
   @Override
   public @Nullable String nextNodeFor(String source) {
     return nextNode;

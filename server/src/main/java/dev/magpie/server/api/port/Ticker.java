@@ -19,10 +19,12 @@ final class Ticker {
   }
 
   private final EventExecutor loop;
+  private final long tickMs;
   private final Queue<Subscription> listeners = new ArrayDeque<>();
   private boolean tickDue;
 
-  Ticker(EventExecutor loop) {
+  Ticker(EventExecutor loop, long tickMs) {
+    this.tickMs = tickMs;
     this.loop = loop;
   }
 
@@ -52,7 +54,7 @@ final class Ticker {
   private void askForTick() {
     if (!tickDue && !listeners.isEmpty()) {
       tickDue = true;
-      loop.schedule(this::tick, TICK_MS, MILLISECONDS);
+      loop.schedule(this::tick, tickMs, MILLISECONDS);
     }
   }
 
