@@ -308,7 +308,8 @@ final class Route {
     previous = link;
   }
 
-  private void closeEarlierLinks() {
+  /** For when they can owe no receipt that is still wanted. */
+  void closeEarlierLinks() {
     hangUp(oldest);
     oldest = null;
     hangUp(previous);
