@@ -21,11 +21,12 @@ A value that imitates a declared view's row, such as `a,version=v2`, still leads
 - I took the unit with the largest sum as the default. In the demo USD and EUR are close, and two pictures taken seconds apart had different units. The page now writes the unit into its link.
 - A new filter's key stayed at `region`, because the list was first drawn before the labels had come. The browser test found that.
 - One request at a time is right for the overview. In a split, a long scan would have held up the next question for 30 s, so a new question aborts the old one.
+- Two planted bugs passed the first tests. The sum that was to defeat a double had only 15 significant digits, and the scan that was to be aborted ran into its timeout, which also aborts. Both checks are now stricter.
 
 ## One slow server makes every label slow
 
 With 60 sources, the demo's slow server had 2.3% of the traffic. That took the p99 of all labels' values from about 127 to about 320 ms, and 13 of them were listed as `label_slow`.
-The two that the bad deploy had caused came last, since the newest come first. The findings are true, but they name no cause.
+The two that the bad deploy had caused came last, since the newest come first. The findings are true, but they name no cause. The page now keeps the result's own order for labels.
 
 The demo now has 200 sources. In the one run with them, the server had 0.35%, and only `endpoint=/refunds` and `version=v42` were named. The sizes are random, so some runs will still show the flood.
 **The weakness itself is open:** nothing discounts a change that all values of a key share.

@@ -30,6 +30,7 @@ public final class LedgerIds {
   private static final int MAX_JUMP = 1 << 24;
   // After half a million jumps. As many ids again are left for ledgers.
   private static final long JUMPS_END = 4_500_000_000_000L;
+  private static final int QUICK_TRIES = 6;
   private static final int BACK_OFF_GROWTH = 2;
   private static final int MAX_BACK_OFF_MS = 1000;
 
@@ -54,14 +55,18 @@ public final class LedgerIds {
       boolean rollOver,
       @Nullable String starting,
       long above,
-      CompletableFuture<Long> id) {}
+      CompletableFuture<Long> id) {
+    boolean isOfATakeover() {
+      return log != null && !rollOver;
+    }
+  }
 
   private final Documents documents;
   private final Loop loop;
   private final Random random;
   private volatile Counter newest = Counter.FIRST;
   // One write serves all who are waiting: a node takes over many logs at once.
-  private List<Request> waiting = new ArrayList<>();
+  private final List<Request> waiting = new ArrayList<>();
   private boolean writing;
 
   public LedgerIds(Documents documents, Loop loop, Random random) {
@@ -165,10 +170,9 @@ public final class LedgerIds {
   }
 
   private void serveWaiting() {
-    List<Request> requests;
+    List<Request> requests = new ArrayList<>();
     synchronized (this) {
-      requests = waiting;
-      waiting = new ArrayList<>();
+      admitWaiting(requests);
       writing = !requests.isEmpty();
       if (!writing) {
         return;
@@ -184,11 +188,18 @@ public final class LedgerIds {
             });
   }
 
+  private synchronized void admitWaiting(List<Request> requests) {
+    requests.addAll(waiting);
+    waiting.clear();
+  }
+
   private CompletableFuture<Void> serve(List<Request> requests, int attempt) {
     return documents.read(NAME).thenCompose(document -> advance(document, requests, attempt));
   }
 
   private CompletableFuture<Void> advance(Document document, List<Request> requests, int attempt) {
+    // It is the write that orders the ids, so whoever has asked before it sets out may share it.
+    admitWaiting(requests);
     Counter old = Counter.parse(document);
     List<String> logs = new ArrayList<>(old.logs());
     Map<String, Long> runs = new TreeMap<>(old.runs());
@@ -215,22 +226,31 @@ public final class LedgerIds {
       return LogException.failed("a cluster can have " + MAX_LOGS + " logs at most");
     }
     Counter advanced = new Counter(next, logs, runs, rollOvers);
-    return documents
-        .write(NAME, Json.toBytes(advanced), document.version())
-        .thenCompose(
-            written -> {
-              if (!written) {
-                // Hundreds may be trying at once, and each lost try costs the store a vote.
-                int longestMs =
-                    (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
-                return Futures.after(loop, random.nextInt(longestMs))
-                    .thenCompose(unused -> serve(requests, attempt + 1));
-              }
-              learn(advanced);
-              for (int i = 0; i < ids.length; i++) {
-                requests.get(i).id().complete(ids[i]);
-              }
-              return completedFuture(null);
-            });
+    CompletableFuture<Boolean> write =
+        documents.write(NAME, Json.toBytes(advanced), document.version());
+    // When a node fails, its heirs compete with each other and with every log that had a copy on
+    // it. So a takeover reads the counter for its next try right behind this one, and is a round
+    // trip ahead of the roll-overs. If that read is stale, the next write merely fails too.
+    CompletableFuture<Document> behind =
+        attempt <= QUICK_TRIES && requests.stream().anyMatch(Request::isOfATakeover)
+            ? documents.read(NAME)
+            : null;
+    return write.thenCompose(
+        written -> {
+          if (!written && behind != null) {
+            return behind.thenCompose(newer -> advance(newer, requests, attempt + 1));
+          }
+          if (!written) {
+            // Hundreds may be trying at once, and each lost try costs the store a vote.
+            int longestMs = (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
+            return Futures.after(loop, random.nextInt(longestMs))
+                .thenCompose(unused -> serve(requests, attempt + 1));
+          }
+          learn(advanced);
+          for (int i = 0; i < ids.length; i++) {
+            requests.get(i).id().complete(ids[i]);
+          }
+          return completedFuture(null);
+        });
   }
 }
