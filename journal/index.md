@@ -34,6 +34,7 @@
 - [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
 - [Sharing by machine, and not outgrowing the groups](decisions/failover/placing-by-machine.md): in force. Share by machine. `setup` chooses the groups, and `status` warns.
+- [A fence waits mostly for the voters](decisions/failover/quick-fence.md): in force. It was measured with a benchmark on one host, and not yet on a cluster.
 - [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goals of 0.6 s at 3 M events/s, 0.7 s at 12 M and 1 s at 20 M are missed in the worst fault, which is mostly the first.
 - [The slowest machine set the limit](decisions/failover/slow-machines.md): overturned. The slowest set the limit, so busy machines got a handicap. Later: A node gives logs away when it is late.
 - [A standby begins with a snapshot](decisions/failover/snapshots.md): in force. The first standby fetches a snapshot of the owner's state two to four seconds before a window's end, and replays the rest only if the owner falls silent. The heir of a planned move begins with one too.
@@ -261,6 +262,7 @@
 - [An outside check of form 6](reviews/outside-check-of-form-6.md): a review. Five runs with 7.5 million events, under kills, pauses and an upgrade, showed no lost or doubled event, no false bound, and no name in another token's list.
 - [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An outside check of the promises of 0.6](reviews/outside-check-of-promises-0-6.md): a review. Four runs with 31 faults and 8.4 million events showed no lost or doubled event, no false bound and no changed result, and deliberate changes of 0.6 explain every complaint of the checker.
+- [An outside test of labels](reviews/outside-test-of-labels.md): a review. Someone who built none of it worked from the guide. Both goals were met, no bound or verdict was false, and two faults were fixed.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.
 - [Review of form 6, pinned counts and late owners](reviews/review-of-form-6-and-late-owners.md): a review. It found no loss of saved data. Some checks had been eased, and four cases that were terms of the guarantees are merely costly.
 - [A third review of the changed tests, promises and proofs](reviews/review-of-later-tests-0-5.md): a review. Two tests had been eased, and were restored. One proof holds only for four machines.
@@ -954,12 +956,14 @@
 ## bugs/0.6/history
 
 - [A merchant's backlog hid that its own events came late](bugs/0.6/history/backlog-hides-a-merchants-late-events.md)
+- [The first label could cost a new view its first windows](bugs/0.6/history/first-label-cuts-off-a-view.md)
 - [A new window made a node fold the same range twice](bugs/0.6/history/new-window-folds-a-range-twice.md)
 - [`complete_only` accepted the time of an outage](bugs/0.6/history/outage-passes-complete-only.md)
 - [A part that was made again from the log had no late events](bugs/0.6/history/rebuilt-part-lacks-late-events.md)
 - [After a restore, too low a count of late events was called exact](bugs/0.6/history/restore-calls-late-events-exact.md)
 - [A node that was out of touch passed the time of an outage as complete](bugs/0.6/history/stale-node-passes-an-outage.md)
 - [A successor's windows passed as whole while senders moved](bugs/0.6/history/successor-windows-pass-as-whole.md)
+- [Views of short windows never caught up](bugs/0.6/history/views-never-catch-up.md)
 
 ## bugs/0.6/ingest
 
@@ -1014,6 +1018,7 @@
 - [With a long grace, a short wait marked every open window](bugs/0.6/windows/short-wait-marks-open-windows.md)
 - [A sender that had fallen seconds behind held every window for as long as logs moved](bugs/0.6/windows/slow-sender-stays-punctual.md)
 - [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/0.6/windows/unfinalized-marks-minute.md)
+- [An owner that could not tell the time did not wait for a batch that it had refused](bugs/0.6/windows/unknown-time-redates-a-retry.md)
 
 ## bugs/open
 
