@@ -148,3 +148,17 @@ So clients had left their slow owners, and others forwarded the same batches to 
 ## With shedding to the roomiest nodes, and clients that stay
 
 Does the collapse end if late nodes may all shed, or only if clients also stay with a slow owner? One cluster runs both builds in turn, so that they meet the same hosts.
+
+Both had seed 6705, one run each, and no replay. The pool was noisy: 8 of 43 servers and 14 of 46 senders were unfit. Five of those servers and three of those senders had to stay, so 35 senders made the load. The hosts took 0.4 to 0.7 cores of a mean server.
+
+| Results, s | 37.5 M/s | 75 M/s | 112 M/s | 150 M/s |
+|---|---|---|---|---|
+| Shedding alone (846cac21) | 1.3, 0.9, 1.0 | 1.5, 3.4, 2.9 | 4.6, 4.4, 12.0, 5.4, 3.6, 0.8 | 3.9, 22.6, and four not within 35 |
+| Clients also stay (with 9bd4139c) | 1.1, 2.9, 1.5 | 2.0, 2.1, 0.7 | 3.5, 4.4, 1.7, 1.0, 1.5, 0.8 | 3.8, 4.8, 6.3, 3.3, 4.8, 5.7 |
+
+**Staying ends the collapse.** The servers saved all 150 M/s with 1.5 to 1.9 cores idle. Shedding alone made things worse at the end, when one node had 20 groups.
+In the late windows of the better build nearly all groups closed at one moment, often at the limit of 3.5 s, on servers with room. So they waited for senders.
+
+## With only fit senders
+
+Do forty servers hold a second at 150 M/s when no machine of the senders is starved, also through faults? This run takes only fit VMs, out of a larger cluster, and its answers are replayed.
