@@ -88,6 +88,7 @@
 - [Bounding sessions in bytes, and sharing them among tokens](decisions/ingest/session-memory.md): in force. In bytes of heap. New sessions are refused, and existing ones remember less.
 - [A shorter way through the port](decisions/ingest/shorter-port.md): in force. A fifth cheaper, and the kernel is now over half of it. io_uring and longer rounds gain little or nothing.
 - [Sockets: the client port and the links between nodes](decisions/ingest/sockets.md): in force. Charge bytes as they arrive; two links to each node.
+- [A client stays with an owner that is only slow](decisions/ingest/staying-with-a-slow-owner.md): in force. After a silence the Java client asks the next node who owns its group, and sends nothing twice until that changes. A node that is behind announces longer silences to all three clients.
 - [Every way in and out, against its floor](decisions/ingest/ways-in-and-out.md): in force. Plain input is read from its bytes, and readers wake the port. A binary batch is mostly the kernel's work.
 
 ## decisions/operations
