@@ -19,6 +19,7 @@ from pathlib import Path
 
 import callers  # noqa: F401 (these add drills and judges)
 import deluge  # noqa: F401
+import labels  # noqa: F401
 import late  # noqa: F401
 import lists  # noqa: F401
 import mishaps  # noqa: F401

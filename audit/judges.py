@@ -16,7 +16,7 @@ JUDGES = {}
 REFUSED = (400, 401, 403, 413)
 QUANTILES = {0.5: 500, 0.99: 990, 0.999: 999}
 GRACE_MS, EXPORT_GRACE_MS = 500, 6000
-JUDGED_APART = ("java-", "otlp-", "kafka:", "withdrawer-", "coded-", "library-")  # Sources whose batches are not in the record as JSON.
+JUDGED_APART = ("java-", "otlp-", "kafka:", "withdrawer-", "coded-", "library-", "labelled-")  # Sources whose batches are not in the record as JSON.
 CLOCK_SLACK_MS = 250  # Nodes follow the voters' time, which is near ours but not the same.
 
 

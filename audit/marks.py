@@ -10,7 +10,7 @@ from views import results_of
 MINUTE_S = 60
 # A fault is noticed within so long, and the marks' minute is counted in whole windows.
 NOTICED_S = 2
-WITH_WATERMARKS = ("java-", "kafka:", "punctual-", "coded-", "library-")
+WITH_WATERMARKS = ("labelled-", "java-", "kafka:", "punctual-", "coded-", "library-")
 
 
 def ending_in(record: Record, began: float, ended: float) -> list[dict]:

@@ -173,7 +173,7 @@ class Stage(Cluster):
         load.watch()
         time.sleep(4)
 
-    def end(self):
+    def end(self, whole_replay=True):
         """Ends the traffic, and takes the last word: every result from every node, and the whole replay."""
         load, record = self.load, self.record
         self.send(self.nodes, SIGCONT)
@@ -189,6 +189,8 @@ class Stage(Cluster):
             fetch(self, url, f"/v1/windows/{last}")
             self.until(lambda: load.read(url, "range", f"/v1/windows?from={first}&to={last}", (first, last), PATIENCE)[0] == 200, "all results")
         record["results"] = {json.loads(line)["window"]: line for line in record["reads"][-1]["body"].splitlines()}
+        if not whole_replay:
+            return
         record["replay_text"] = fetch(self, urls[0], f"/v1/replay?from={first}&to={last}")
         record["replay"] = traffic.parse_replay(record["replay_text"])
         record["replays"] = [{"url": r["url"], "asked": r["asked"], "rows": traffic.parse_replay(r["body"])}
