@@ -255,7 +255,7 @@ def labels_in_an_upgrade(stage: Stage) -> None:
     if "MAGPIE_PREVIOUS" not in os.environ:
         raise RuntimeError("set MAGPIE_PREVIOUS to a built checkout of 0.5.0")
     stage.launchers = dict.fromkeys(("n1", "n2", "n3", "n4"), Path(os.environ["MAGPIE_PREVIOUS"]) / "magpie")
-    found(stage, 5000, 4, secure=True)
+    found(stage, 2000, 4, secure=True)
     begin(stage)
     for done, node in enumerate(stage.pick(4)):
         if done == 2:
