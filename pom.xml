@@ -27,6 +27,7 @@
     <module>lab/experiments</module>
     <module>integrations/kafka</module>
     <module>integrations/kafka/broker</module>
+    <module>archive</module>
     <module>cli</module>
     <module>lab/compare</module>
   </modules>
@@ -195,6 +196,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>1.5.6.0</version>
       </dependency>
       <dependency>
         <groupId>org.openjdk.jol</groupId>

@@ -10,6 +10,11 @@
   <artifactId>magpie-cli</artifactId>
   <description>The magpie command.</description>
 
+  <properties>
+    <!-- The libraries of Parquet and S3. src/release/assembly.xml names them too. -->
+    <archive.groups>org.apache.parquet,org.locationtech.jts,software.amazon.awssdk,org.reactivestreams</archive.groups>
+  </properties>
+
   <dependencyManagement>
     <dependencies>
       <!-- A node uses only BookKeeper's journal, which loads none of these. The server's tests keep them for stock bookies. -->
@@ -89,6 +94,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.magpie</groupId>
+      <artifactId>magpie-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.opentelemetry</groupId>
       <artifactId>opentelemetry-sdk</artifactId>
       <version>1.68.0</version>
@@ -125,7 +135,7 @@
 
   <build>
     <plugins>
-      <!-- target/lib is the launcher's class path. It adds target/lib/experiments for the commands that need it. -->
+      <!-- target/lib is the launcher's class path. It adds the folders in there for the commands that need them. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
@@ -143,7 +153,21 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <excludeArtifactIds>magpie-lab-experiments,magpie-lab-disk</excludeArtifactIds>
+              <excludeGroupIds>${archive.groups}</excludeGroupIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>archive</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeGroupIds>${archive.groups}</includeGroupIds>
+              <outputDirectory>${project.build.directory}/lib/archive</outputDirectory>
               <silent>true</silent>
             </configuration>
           </execution>
@@ -174,6 +198,12 @@
         </property>
       </activation>
       <dependencies>
+        <!-- Here, so that the launcher's build does not fetch its 83 MB. -->
+        <dependency>
+          <groupId>org.duckdb</groupId>
+          <artifactId>duckdb_jdbc</artifactId>
+          <scope>test</scope>
+        </dependency>
         <dependency>
           <groupId>dev.magpie</groupId>
           <artifactId>magpie-test-broker</artifactId>

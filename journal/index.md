@@ -48,6 +48,7 @@
 
 ## decisions/history
 
+- [The archive](decisions/history/archive.md): in force. A file is named by its group and first window and written only if absent, so no two files ever overlap. Parquet is written by parquet-java without Hadoop, and S3 is reached by AWS's SDK.
 - [A backup compares what it has with what the cluster has](decisions/history/backup-by-comparing.md): in force. By the windows that its files cover, held against what the cluster has.
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
 - [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): in force. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both.

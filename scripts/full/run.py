@@ -163,7 +163,7 @@ def main() -> int:
 
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="replace")
-    os.environ["PATH"] += f":{ROOT}/target/helm/bin"
+    os.environ["PATH"] += f":{ROOT}/target/helm/bin:{ROOT}/target/seaweedfs/bin"
     folder = ROOT / "target" / ("full-part" if args.names else "full")
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)

@@ -65,6 +65,10 @@
         <exclude>io.netty:*:jar:windows-*:*</exclude>
         <exclude>dev.magpie:magpie-lab-experiments</exclude>
         <exclude>dev.magpie:magpie-lab-disk</exclude>
+        <exclude>org.apache.parquet:*</exclude>
+        <exclude>org.locationtech.jts:*</exclude>
+        <exclude>software.amazon.awssdk:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
       </excludes>
       <fileMode>0644</fileMode>
     </dependencySet>
@@ -73,6 +77,16 @@
       <includes>
         <include>dev.magpie:magpie-lab-experiments</include>
         <include>dev.magpie:magpie-lab-disk</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/archive</outputDirectory>
+      <includes>
+        <include>org.apache.parquet:*</include>
+        <include>org.locationtech.jts:*</include>
+        <include>software.amazon.awssdk:*</include>
+        <include>org.reactivestreams:*</include>
       </includes>
       <fileMode>0644</fileMode>
     </dependencySet>

@@ -38,6 +38,8 @@ class ArchitectureTest {
         .definedBy("dev.magpie.lab..")
         .layer("bridge")
         .definedBy("dev.magpie.bridge..")
+        .layer("archive")
+        .definedBy("dev.magpie.archive..")
         .layer("cli")
         .definedBy("dev.magpie.cli..")
         .whereLayer("summary")
@@ -49,6 +51,8 @@ class ArchitectureTest {
         .whereLayer("server")
         .mayOnlyAccessLayers("summary", "protocol")
         .whereLayer("bridge")
+        .mayOnlyAccessLayers("client", "protocol")
+        .whereLayer("archive")
         .mayOnlyAccessLayers("client", "protocol")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
@@ -113,6 +117,13 @@ class ArchitectureTest {
   @Test
   void kafkaStaysInsideTheBridge() {
     onlyInside("org.apache.kafka..", "dev.magpie.bridge..");
+  }
+
+  /** The launcher gives only the archive's commands these libraries. */
+  @Test
+  void parquetAndS3StayInsideTheArchive() {
+    onlyInside("org.apache.parquet..", "dev.magpie.archive");
+    onlyInside("software.amazon..", "dev.magpie.archive.store");
   }
 
   /** A checker that shared code with the summaries or the nodes could share their mistakes. */

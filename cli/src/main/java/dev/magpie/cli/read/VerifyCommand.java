@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.options.StoreOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.StandardOutput;
@@ -102,6 +103,14 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "A condition of that breakdown.")
   private List<String> where = List.of();
 
+  @Option(
+      names = "--archive",
+      paramLabel = "PLACE",
+      description = "Checks the files that export wrote there, and their counts. By default, all.")
+  private @Nullable String archive;
+
+  @Mixin private StoreOption stores;
+
   private long checked;
   private long partial;
   private long wrong;
@@ -119,9 +128,15 @@ public final class VerifyCommand implements Callable<Integer> {
     if (isBreakdown && (rollup || follow)) {
       throw new IllegalArgumentException("--by and --where do not go with --rollup or --follow");
     }
+    if (archive != null && (rollup || follow || isBreakdown)) {
+      throw new IllegalArgumentException("--archive does not go with --rollup, --follow or --by");
+    }
     WindowOptions named = WindowOptions.parse(from, to);
     ClusterApi cluster = url.discover();
     WindowOptions.Windows windows = named.resolve(cluster);
+    if (archive != null) {
+      return ArchiveVerification.run(stores.open(archive), cluster, windows, json);
+    }
     try (ReplayVerifier verifier = new ReplayVerifier(cluster)) {
       long last = windows.to() != null ? windows.to() : follow ? Long.MAX_VALUE : newest(cluster);
       long first = windows.from() != null ? windows.from() : Math.min(last, newest(cluster));

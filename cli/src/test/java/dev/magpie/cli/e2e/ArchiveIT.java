@@ -70,6 +70,14 @@ class ArchiveIT {
     assertThat(dir.resolve("lib")).isDirectoryNotContaining("glob:**-lab-{experiments,disk}-*.jar");
   }
 
+  @Test
+  void theLibrariesOfParquetAndS3AreOffTheClassPathOfANode() {
+    assertThat(dir.resolve("lib")).isDirectoryNotContaining("glob:**/{parquet,s3,sdk}-*.jar");
+    assertThat(dir.resolve("lib/archive"))
+        .isDirectoryContaining("glob:**/parquet-column-*.jar")
+        .isDirectoryContaining("glob:**/s3-*.jar");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"bench", "torture", "shapes"})
   void itsLauncherRunsAndListsTheCommandOfEachExperiment(String command) throws Exception {

@@ -68,7 +68,8 @@ record Cli(int exit, String out, String err) {
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       command.add("--enable-native-access=ALL-UNNAMED");
       command.addAll(javaOptions);
-      command.addAll(List.of("-cp", lib + "/*:" + lib + "/experiments/*", Magpie.class.getName()));
+      String jars = lib + "/*:" + lib + "/experiments/*:" + lib + "/archive/*";
+      command.addAll(List.of("-cp", jars, Magpie.class.getName()));
     }
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     ProcessBuilder builder = new ProcessBuilder(command);

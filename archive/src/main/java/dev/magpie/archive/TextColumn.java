@@ -1,0 +1,168 @@
+package dev.magpie.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageWriter;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridEncoder;
+
+/**
+ * One row group's column of texts, as numbers in a dictionary. The library's own writer looks up
+ * every value, which took half the time. With this one, a caller looks up a text once for many
+ * rows.
+ */
+final class TextColumn {
+  /** In place of a text's number, in an optional column. */
+  static final int NONE = -1;
+
+  private static final int PAGE_ROWS = 1 << 16;
+
+  /** With a secret seed, since senders choose the texts. */
+  private static final Hasher64 HASH = Hashing.komihash5_0(new SecureRandom().nextLong());
+
+  private final ColumnDescriptor column;
+  private final PageWriter pages;
+  private final int[] rows = new int[PAGE_ROWS];
+  private int rowCount;
+  // As the dictionary's page has them: each text behind its length, in four little-endian bytes.
+  private byte[] texts = new byte[1024];
+  // Where each entry of that begins, and then where the last one ends.
+  private int[] starts = new int[16];
+  private int size;
+  // Each holds 0, or a text's hash above 1 + its number. At most half are taken.
+  private long[] slots = new long[16];
+
+  TextColumn(ColumnDescriptor column, PageWriter pages) {
+    this.column = column;
+    this.pages = pages;
+  }
+
+  int dictionaryBytes() {
+    return starts[size];
+  }
+
+  int numberOf(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return numberOf(bytes, 0, bytes.length);
+  }
+
+  int numberOf(byte[] bytes, int offset, int length) {
+    int hash = HASH.hashBytesToInt(bytes, offset, length);
+    int mask = slots.length - 1;
+    for (int at = hash & mask; slots[at] != 0; at = (at + 1) & mask) {
+      int number = (int) slots[at] - 1;
+      if (hashIn(slots[at]) == hash
+          && Arrays.equals(
+              texts,
+              starts[number] + Integer.BYTES,
+              starts[number + 1],
+              bytes,
+              offset,
+              offset + length)) {
+        return number;
+      }
+    }
+    append(bytes, offset, length);
+    if (2 * size > slots.length) {
+      long[] old = slots;
+      slots = new long[2 * old.length];
+      Arrays.stream(old).filter(slot -> slot != 0).forEach(this::place);
+    }
+    place(((long) hash << Integer.SIZE) | size);
+    return size - 1;
+  }
+
+  private static int hashIn(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  private void place(long slot) {
+    int at = hashIn(slot);
+    while (slots[at & (slots.length - 1)] != 0) {
+      at++;
+    }
+    slots[at & (slots.length - 1)] = slot;
+  }
+
+  private void append(byte[] bytes, int offset, int length) {
+    int start = starts[size];
+    int end = start + Integer.BYTES + length;
+    if (end > texts.length) {
+      texts = Arrays.copyOf(texts, 2 * end);
+    }
+    if (size + 1 == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * starts.length);
+    }
+    for (int i = 0; i < Integer.BYTES; i++) {
+      texts[start + i] = (byte) (length >>> (Byte.SIZE * i));
+    }
+    System.arraycopy(bytes, offset, texts, start + Integer.BYTES, length);
+    starts[++size] = end;
+  }
+
+  void write(int number) throws IOException {
+    rows[rowCount++] = number;
+    if (rowCount == PAGE_ROWS) {
+      endPage();
+    }
+  }
+
+  void finish() throws IOException {
+    if (rowCount > 0) {
+      endPage();
+    }
+    if (size > 0) {
+      BytesInput entries = BytesInput.from(texts, 0, dictionaryBytes());
+      pages.writeDictionaryPage(new DictionaryPage(entries, size, Encoding.PLAIN));
+    }
+  }
+
+  private void endPage() throws IOException {
+    boolean optional = column.getMaxDefinitionLevel() > 0;
+    int width = BytesUtils.getWidthFromMaxInt(Math.max(1, size - 1));
+    try (RunLengthBitPackingHybridEncoder present = encoderOf(1);
+        RunLengthBitPackingHybridEncoder numbers = encoderOf(width)) {
+      int absent = 0;
+      for (int i = 0; i < rowCount; i++) {
+        if (optional) {
+          present.writeInt(rows[i] == NONE ? 0 : 1);
+        }
+        if (rows[i] == NONE) {
+          absent++;
+        } else {
+          numbers.writeInt(rows[i]);
+        }
+      }
+      // The column may end without a dictionary, so a page without texts must not ask for one.
+      boolean isEmpty = absent == rowCount;
+      pages.writePageV2(
+          rowCount,
+          absent,
+          rowCount,
+          BytesInput.empty(),
+          optional ? present.toBytes() : BytesInput.empty(),
+          isEmpty ? Encoding.PLAIN : Encoding.RLE_DICTIONARY,
+          isEmpty
+              ? BytesInput.empty()
+              : BytesInput.concat(BytesInput.from(new byte[] {(byte) width}), numbers.toBytes()),
+          Statistics.noopStats(column.getPrimitiveType()));
+    }
+    rowCount = 0;
+  }
+
+  private static RunLengthBitPackingHybridEncoder encoderOf(int width) {
+    return new RunLengthBitPackingHybridEncoder(
+        width, 1024, 4 * PAGE_ROWS, HeapByteBufferAllocator.getInstance());
+  }
+}

@@ -1,0 +1,52 @@
+package dev.magpie.cli.read;
+
+import dev.magpie.archive.Archive;
+import dev.magpie.archive.ArchiveCheck;
+import dev.magpie.archive.ClusterSource;
+import dev.magpie.archive.store.Store;
+import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.Layout;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** What {@code verify --archive} does. */
+final class ArchiveVerification {
+  private ArchiveVerification() {}
+
+  /** By default it checks all of the archive. Returns the exit status. */
+  static int run(Store store, ClusterApi cluster, WindowOptions.Windows windows, JsonOption json)
+      throws IOException, InterruptedException {
+    Layout layout = cluster.read(NodeApi::settings).layout();
+    Archive archive =
+        Archive.open(store, Objects.requireNonNull(cluster.clusterId()), layout)
+            .orElseThrow(() -> new IllegalArgumentException(store + " holds no archive"));
+    ArchiveCheck check =
+        new ArchiveCheck(
+            archive,
+            new ClusterSource(cluster),
+            fault -> json.print(Map.of("fault", fault), TextTable.printable(fault)));
+    long first = Objects.requireNonNullElse(windows.from(), archive.origin().firstWindow());
+    long last = windows.to() != null ? windows.to() : check.lastWindow();
+    ArchiveCheck.Total total;
+    try (Activity activity = new Activity("Checking the archive")) {
+      total = check.run(first, last, at -> activity.update("Checking from window " + at));
+    }
+    json.print(
+        total,
+        String.format(
+            Locale.ROOT,
+            "%s: %,d windows, %,d events, %,d faults",
+            Terminal.OUT.verdict(total.ok(), "ok", "FAILED"),
+            total.windows(),
+            total.events(),
+            total.faults()));
+    return total.ok() ? 0 : 1;
+  }
+}

@@ -1,0 +1,70 @@
+# The archive
+
+Status: in force. A file is named by its group and first window and written only if absent, so no two files ever overlap. Parquet is written by parquet-java without Hadoop, and S3 is reached by AWS's SDK.
+
+## The problem
+
+Events are gone after the `retention`. Keeping 30 days in the cluster means four copies on SSDs, and no query can scan them in time. A trial of 0.5.0 as a new user got Parquet into S3 only with `replay`, DuckDB and an upload by hand.
+
+## The protocol
+
+The promise is that each saved event is in exactly one listed file. But people query `events/*/*/*.parquet` and ignore manifests, so an unlisted file must not hold an event twice either.
+
+| Option | Verdict |
+|---|---|
+| Files named `FROM-TO-gN`, and a manifest that is written last and only if absent | The first plan. A kill before the manifest, and a rerun with another end, leave two overlapping files. A sweep cannot stop a paused writer's upload. |
+| One file for each group and window | No overlap, but 138,000 files a day. |
+| A fixed grid of five minutes | No overlap, but a file cannot end early: at `--to-window`, at a size, or at a new label. |
+| First claim a range with a conditional write | Right, but a third write, and the end is fixed before the events are seen. |
+| **Name a file by its first window alone, and write it only if absent** | Chosen. The first writer decides the end, and the footer tells it. Whoever loses, or reruns, reads the winner's file and writes its manifest. |
+
+So the store needs no lock, lease, delete or overwrite. A gap is a file without rows, and so races like any other. Since a file may end after any window, a label can be a real column: a window with a new key begins a new file.
+
+The cluster answers 410 both for expired windows and for lost entries. Only the first says that all earlier windows are gone too, which allows skipping a year in under 150 replays a group. The exporter tells them apart by the refusal's words. If those change, it goes window by window, which is slow but loses nothing.
+
+## The libraries
+
+Sizes are those of the jars that a release did not have yet.
+
+| Option | Adds | Verdict |
+|---|---|---|
+| parquet-java 1.18.2 | 10 MB | Chosen. `ParquetFileWriter` and its page store load nothing of Hadoop, if one brings one's own compressor. |
+| parquet-floor 2.3 | the same | It wraps that with stand-ins for Hadoop's classes. Not timed. |
+| DuckDB 1.5.6 through JDBC | 83 MB | Twice as slow, and larger files. It reads the files in the tests instead, as an independent judge. |
+| Hardwood 1.0.1 | | It needs Java 21. |
+| AWS's SDK 2.59.7 with the JDK's HTTP client | 9 MB | Chosen, for its conditional writes and its ways to find credentials. With its own HTTP clients it has 15 MB. |
+| MinIO's client 9.0.4 | about 5 MB | Smaller, but it brings Kotlin, and other versions of libraries that nodes use. Not tried. |
+
+`lib/archive` has 19 MB, which the first build also downloads. The release grew from 65 to 82 MB. DuckDB is in a profile that the launcher's build leaves out.
+
+## Writing quickly
+
+One thread parsed and wrote one window of one group of the reference load, 1.9 M events, five times. The table has the thread's processor time in the last three. The machine was overloaded throughout, so only the ratios count.
+The labels are 2,000 combinations of three keys, and half of those events have an amount.
+
+| Writer | ns an event | Bytes | With labels |
+|---|---|---|---|
+| DuckDB's appender and `COPY` (three runs) | 1,400 to 1,670 | 7.2 | |
+| parquet-java's column writers, with all statistics | 780 to 870 | 5.9 | |
+| Statistics only for times and latencies | 650 to 770 | 5.9 | 1,660 to 2,080 ns, 8.4 bytes |
+| That with pages of version 1 | 750 to 800 | 6.0 | |
+| That without a dictionary of merchants | 280 to 350 | 7.6 | 1,210 to 1,390 ns, 10.1 bytes |
+| **`TextColumn`: our own dictionary, in the library's pages** | 330 to 360 | 5.9 | 1,280 to 1,520 ns, 8.4 bytes |
+
+Merchants take 2.5 bytes, latencies 2.4, and times 0.65. All use zstd at level 1; no other level was tried. The shard is left out, since it follows from the source and the merchant.
+
+## The tests
+
+`ExporterTest` ends a run, or lets a rival overtake it, before and after each call to the store. DuckDB then reads every file, listed or not. Six bugs were planted, and the first tests found four. Taking a lost window for an expired one passed, and so did a file that ran past its hour, so each got a test.
+`ExportIT` kills two racing exporters between a cluster and SeaweedFS 4.18. AWS itself has not been tried.
+
+That test passed once, and then an exporter ended at its start: the server had refused `archive.json` with 400 and "The Content-Md5 you specified is not valid". The first guess was the race. But with the SDK's defaults, SeaweedFS refused 7 of 60 writes that had no rival.
+With the checksum in a header, and not trailing in a chunk, it refused none of 240, and each of 60 races had one winner. The exporter's retries had hidden these refusals, so the test now also fails on any write that fails.
+
+## Not done
+
+- The goal of 3 M events a second on two cores has not been measured against a cluster. By the table, writing alone would reach it without labels, and not with them.
+- Gaps have been tested only against a made-up cluster.
+- `backup` and `restore` do not use the store. A backup rewrites its manifest, deletes files and takes a lock, and the store can do none of these.
+- `verify --archive` checks checksums and counts, but not the results' bounds.
+- If a log has lost an entry in the middle of a window, the replay may break off without a status. That group then waits until the window expires. This follows from the code, and was not tried.
