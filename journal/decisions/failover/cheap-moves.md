@@ -89,3 +89,10 @@ On one commit `FailoverRulesTest` found two rules needless, and on a later one n
 
 - Without "nor while a group's thread hangs", a hung node takes logs back and loses them again: 10 moves instead of 4. That made a result too late with only one seed of four. The scenario now also counts the moves, and fails without the rule with all four.
 - The scenario of "a log that made its last owner late stays" had one seed. Seeds 10 to 13 all pass with the rule and fail without it today. It now runs 10 and 11.
+
+A third was "a node takes no log back until it is fast". In its scenario the node's tasks also wait up to 5 ms, so the probes alone can keep the logs away. A new scenario has a node with a tenth of a processor whose probes are quick, and fails without the rule. The old one stays.
+
+## A very slow node was taken for one that had only paused
+
+`aMachineThatStaysSlowIsTriedEverMoreSeldom` counted six offers where it allows five. The machine, ten times too slow, lost all its logs 1.5 s into its first stall. One stall looks like a pause, and a node that has only paused gets its whole share back at once. So it was offered three logs where one was meant.
+Its next probe was slow too. A node now counts as late if that second stall comes within three seconds of the loss, and the first trial is one log.

@@ -452,7 +452,7 @@ class FailoverRulesTest {
             "false ?"),
         new Rule(
             "a node takes no log back until it is fast",
-            "Overload.aSlowNodeGetsNoLogBack",
+            "Overload.aCrowdedNodeGetsNoLogBack",
             LIMIT,
             "speed >= FAST_ENOUGH",
             "true"),

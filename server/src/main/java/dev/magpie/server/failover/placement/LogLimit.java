@@ -135,6 +135,8 @@ public final class LogLimit {
    */
   public void tick(boolean ready, boolean steady, boolean resultIsNew) {
     lateness.tick(most != null, ready && !processors.areFull() && most == null);
+    // A node that is very slow may lose its logs within its first stall, and only then shows more.
+    wasLate |= wasOnlyAway() && loop.nowMs() - cutMs < HAND_OVER_MS && lateness.struggles();
     if (!surplus.isEmpty()) {
       surplus.keySet().removeIf(log -> !owned.contains(log) || loop.nowMs() - cutMs > HAND_OVER_MS);
       lateness.noteRelief();
