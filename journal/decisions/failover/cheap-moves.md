@@ -96,3 +96,9 @@ A third was "a node takes no log back until it is fast". In its scenario the nod
 
 `aMachineThatStaysSlowIsTriedEverMoreSeldom` counted six offers where it allows five. The machine, ten times too slow, lost all its logs 1.5 s into its first stall. One stall looks like a pause, and a node that has only paused gets its whole share back at once. So it was offered three logs where one was meant.
 Its next probe was slow too. A node now counts as late if that second stall comes within three seconds of the loss, and the first trial is one log.
+
+## A slow link was found only by luck
+
+In `aSlowLinkCostsANodeItsLogs...` all of a node's round trips take 0 to 400 ms, 200 on average. The node shed two of four logs and then no more. A probe counted the least of eight round trips (two for each partner), which averaged about 75 ms, and 125 ms is late. So each cut needed a run of bad luck.
+Now, if no link is quick and the middle one takes 125 ms or more, a probe counts the middle one. With seeds 3 to 5 the node gives up all its logs within 5 to 7 s, and the worst result takes 465 ms (seed 3: 624 ms before, 281 after).
+A smoothed round trip for each partner would be simpler, but would change every probe, and there was no time to test that.

@@ -233,11 +233,21 @@ public final class Lateness {
 
   private void noteProbe(long threadsMs) {
     probing = false;
-    long ms = threadsMs + heard.values().stream().mapToLong(Heard::linkMs).min().orElse(0);
+    long ms = threadsMs + linkMs();
     probes[(int) (probeCount++ % PROBES)] = Math.min(MOST_MS, ms);
     sinceResult.accept(ms);
     quickProbes = ms < SHORT_MS ? quickProbes + 1 : 0;
     heldMs += ms < SHORT_MS ? 0 : Math.min(ms, LATE_PARTS_MS / 4);
+  }
+
+  /** The nearest partner's. But where most links are slow and none is quick, the least is luck. */
+  private long linkMs() {
+    long[] links = heard.values().stream().mapToLong(Heard::linkMs).sorted().toArray();
+    if (links.length == 0) {
+      return 0;
+    }
+    long middleMs = links[links.length / 2];
+    return links.length > 2 && links[0] >= SHORT_MS && middleMs >= LATE_MS ? middleMs : links[0];
   }
 
   private void ask(Member partner) {
