@@ -1156,6 +1156,7 @@ class SenderTest {
       world.host.run(10);
 
       assertThat(world.sender.node()).contains(successor);
+      assertThat(world.c.connections).isOne();
       assertThat(world.host.stored.keySet())
           .isEqualTo(LongStream.range(0, world.host.sent()).boxed().collect(toSet()));
       world.assertAllSavedOnce();
@@ -1170,7 +1171,9 @@ class SenderTest {
       world.a.wishedIntervalMs = wishedMs;
       world.load(1000);
       world.a.state = State.PAUSED;
-      world.load(wishedMs == 0 ? 4 * 600 + 110 : 4000 + 1010);
+      world.load(wishedMs == 0 ? 4 * 600 - 100 : 4000 - 100);
+      assertThat(world.sender.node()).contains("a");
+      world.load(wishedMs == 0 ? 210 : 1110);
 
       assertThat(world.sender.node()).contains("c");
       world.assertAllSavedOnce();
