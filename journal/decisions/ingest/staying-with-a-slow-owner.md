@@ -74,5 +74,8 @@ The target of a second is far off in both. Most of what is left is the wait for 
 
 ## Not measured
 
+**Whether a takeover is as quick as before.** In the client's simulated time, all batches are at the successor within 10 ms of its claim. Real nodes ran only the former code to the end, on a busy host: four one-core nodes, 1,500 senders, 3 M events a second.
+There a paused owner's window came after 2.2 s, and one whose owner lost power after 1.7 s. Each fault, with the way back, cost about 1,500 moves and 4 to 5 MB of second copies, beside 130 MB of first ones in ten seconds.
+
 What each of the two changes gains by itself, and any of it with TLS. The simulation has senders of its own, which neither ask nor hear notices, so it does not cover this.
 The Python and Node clients bear the announced silences, but still leave a silent owner.
