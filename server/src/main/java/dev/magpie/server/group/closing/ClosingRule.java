@@ -110,6 +110,9 @@ public final class ClosingRule {
   // The windows up to this one have queued up behind one that closed so late.
   private long backlogWindow = NEVER;
   private long backlogMs;
+  // The age of the oldest late event: of each open window, and of the one that closed so late.
+  private final NavigableMap<Long, Long> agesMs = new TreeMap<>();
+  private long backlogAgeMs = Long.MAX_VALUE;
 
   // The one window that waits for a new sender's missing batch, which may never come.
   private long overtakenWindow = NEVER;
@@ -197,17 +200,21 @@ public final class ClosingRule {
     boolean ofBacklog = window <= backlogWindow && nowMs >= eventMs + graceMs + BACKLOG_GAP_MS;
     if (ofBacklog || eventMs < troubleMs || nowMs >= dueMs(layout.windowOf(eventMs))) {
       arrivalsMs.put(window, nowMs);
+      agesMs.merge(window, nowMs - eventMs, Math::max);
     }
   }
 
   /** The windows up to this one have closed. */
   void noteClosed(long window, long nowMs) {
     long lateMs = lastArrivalMs(window) - dueMs(window);
-    boolean shrinks = window >= backlogWindow && lateMs < backlogMs * 9 / 10;
+    // A sparse sender's last event may lie early in a window, though its lag is the same.
+    boolean isYounger = agesMs.getOrDefault(window, 0L) < backlogAgeMs - backlogMs / 10;
+    boolean shrinks = window >= backlogWindow && lateMs < backlogMs * 9 / 10 && isYounger;
     // A window that began after the trouble passes its wait on only if the backlog shrinks.
     if (lateMs > 0 && (!beganAfterTrouble(window) || shrinks)) {
       backlogWindow = layout.windowOf(nowMs);
       backlogMs = lateMs;
+      backlogAgeMs = Math.max(lateMs + graceMs, agesMs.getOrDefault(window, Long.MAX_VALUE));
     }
     if (nowMs < dueMs(window + 1) && window >= backlogWindow) {
       outages.removeIf(outage -> outage.endedMs < layout.startOf(window));
@@ -215,6 +222,7 @@ public final class ClosingRule {
     }
     long arrivalMs = lastArrivalMs(window + 1);
     arrivalsMs.headMap(window, true).clear();
+    agesMs.headMap(window, true).clear();
     if (window < backlogWindow) {
       arrivalsMs.put(window + 1, arrivalMs);
     }
