@@ -116,7 +116,7 @@ The cores are means over each step's last three windows, and at 150 M/s over its
 The replay had each of the 18.5 billion acknowledged events once, in its receipt's window, and the bounds of all 27 results held. 3.1% were redated, nearly all in the overload.
 **The judge's verdict is still a failure.** The three windows after the load had ended were marked `cut_short` although they lacked nothing, and no fault had been injected. Senders were then up to a minute behind, so the marks are probably right by the rule. That is not traced.
 
-## What stands in the way
+## What stood in the way then
 
 1. **A move is too dear.** It should cost the heir no replay and the senders no wait, or be made only early in a window.
 2. **A machine that has fallen behind stays there,** though others are idle. Since the cascade, few may shed and an heir takes little, and takeovers of live owners then add logs to machines that are full.
@@ -162,3 +162,27 @@ In the late windows of the better build nearly all groups closed at one moment, 
 ## With only fit senders
 
 Do forty servers hold a second at 150 M/s when no machine of the senders is starved, also through faults? This run takes only fit VMs, out of a larger cluster, and its answers are replayed.
+
+This is f05e0ca0 with seed 6706, one run. Two of the first 42 servers and 6 of 64 senders were unfit and left out, so 58 senders made the load. In the run before, two senders had been 18 and 20 s behind.
+The hosts took 0.2 to 0.3 cores of a mean server, but up to 2.6 of single ones.
+
+| At 150 M/s | A good window | A bad one | A server pauses |
+|---|---|---|---|
+| Closed: half, 90%, the last | 0.26, 0.32, 0.36 | 1.00, 1.24, 2.96 | 0.56, 0.60, 2.21 |
+| Sealed | 0.37, 0.40, 0.49 | 1.02, 1.25, 5.25 | 0.57, 0.61, 2.25 |
+| Summarised | 0.37, 0.40, 0.50 | 1.02, 1.26, 5.30 | 0.57, 0.62, 2.25 |
+| Gathered; merged | 0.57; 0.62 | 5.34; 5.45 | 2.26; 2.34 |
+| **Shown** (the limit is 0.08) | **0.63** | **5.55** | **2.40** |
+
+All fifteen results at 150 M/s, in order: 1.45, 0.83, 5.55, 5.19, 2.92, 0.85, 2.40 (a pause), 0.80, 0.84, 0.88 (a loss of power), 0.63, 3.25, 2.75 and 0.69 (a slow server), 3.65 s. The server that lost power had only one group left, so that fault was an easy one.
+A mean server computed with 0.5 cores, made system calls with 0.2, sent with 0.9, waited for its disk with 0.05, and had 2.2 idle.
+
+**The rate now holds, and the second does not.** The replay had each of 29.2 billion acknowledged events once, in its receipt's window, and all bounds held. 0.0014% were redated.
+The judge's verdict is still a failure: the two windows after the load had ended lacked nothing and were marked. It had not been told of the faults. That is not traced.
+
+- **The two worst windows, and probably the next, were one starved VM, which had also been the publisher.** It kept five groups for 15 s after its first late close.
+- **After the pause, all seven logs served within 0.9 s,** with fences of 0.16 to 0.22 s. Their windows then closed only at 2.2 s, on heirs with idle cores, so they waited for senders. Why is not traced.
+- In several bad windows half of all machines closed late with two cores idle. They may wait for senders of a slow group, or for a slow sender. That is not traced either.
+- A good window is eight times the limit. Its first 0.26 s is the burst of last batches.
+
+So next: trace what a group waits for when its machine is idle, since that is now most of each bad window. Then let a starved machine shed at its first late close.
