@@ -264,6 +264,7 @@
 - [An outside check of form 6](reviews/outside-check-of-form-6.md): a review. Five runs with 7.5 million events, under kills, pauses and an upgrade, showed no lost or doubled event, no false bound, and no name in another token's list.
 - [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An outside check of the promises of 0.6](reviews/outside-check-of-promises-0-6.md): a review. Four runs with 31 faults and 8.4 million events showed no lost or doubled event, no false bound and no changed result, and deliberate changes of 0.6 explain every complaint of the checker.
+- [An outside check of snapshots and views](reviews/outside-check-of-snapshots-and-views.md): a review, and only half done. No event was lost and no count was wrong in the two runs that ended. One short window could go unmarked, which is fixed. Two drills have no verdict.
 - [An outside test of labels](reviews/outside-test-of-labels.md): a review. Someone who built none of it worked from the guide. Both goals were met, no bound or verdict was false, and two faults were fixed.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.
 - [Review of form 6, pinned counts and late owners](reviews/review-of-form-6-and-late-owners.md): a review. It found no loss of saved data. Some checks had been eased, and four cases that were terms of the guarantees are merely costly.
@@ -1019,6 +1020,7 @@
 - [A stranded worker with a shared name was excused after a spike, or during an upgrade](bugs/0.6/windows/shared-name-excused.md)
 - [With a long grace, a short wait marked every open window](bugs/0.6/windows/short-wait-marks-open-windows.md)
 - [A sender that had fallen seconds behind held every window for as long as logs moved](bugs/0.6/windows/slow-sender-stays-punctual.md)
+- [A sender's steady lag passed for a shrinking backlog](bugs/0.6/windows/steady-lag-passes-for-a-backlog.md)
 - [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/0.6/windows/unfinalized-marks-minute.md)
 - [An owner that could not tell the time did not wait for a batch that it had refused](bugs/0.6/windows/unknown-time-redates-a-retry.md)
 
