@@ -1006,6 +1006,7 @@
 ## bugs/0.6/voters
 
 - [A first voter with an old disk served alone beside the grown cluster](bugs/0.6/voters/first-voter-serves-past.md)
+- [A single voter that had refused a write still said that it served](bugs/0.6/voters/refusing-voter-says-it-serves.md)
 
 ## bugs/0.6/windows
 
