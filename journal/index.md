@@ -1000,6 +1000,7 @@
 
 ## bugs/0.6/testing
 
+- [A fault took away the torture's excuse for an earlier mark](bugs/0.6/testing/fault-takes-a-marks-excuse.md)
 - [The simulation's judge called a true mark false](bugs/0.6/testing/judge-calls-a-true-mark-false.md)
 - [The torture's judge of marks did not know a sender's own faults](bugs/0.6/testing/torture-judge-ignores-held-senders.md)
 
