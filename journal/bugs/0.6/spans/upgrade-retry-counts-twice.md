@@ -33,3 +33,6 @@ A span without a source that began before the upgrade and arrives after it can b
 ## Test
 
 `SpanUpgradeIT.aPartnerThatLiesFarAwayInTheLogIsFoundOrTheSpanIsDoubtful`, with and without an arbiter.
+
+It once failed in CI with "0 of 1" for the last row, by a race of its own. The inner span is 20 s late, so it counts in the oldest open window. That can be the one before the range which the test queries, if it is still in its grace.
+Sending the span just after a window's end gave exactly that failure. The test now waits until the range's first window is published before it sends, and then passes with that timing too. Its assertions are unchanged.

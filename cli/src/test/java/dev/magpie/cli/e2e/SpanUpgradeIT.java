@@ -168,6 +168,8 @@ class SpanUpgradeIT {
     try (Rig rig = new Rig(1, settings)) {
       run(rig, LAST);
       long first = rig.now();
+      // A late span counts in the oldest open window, which must not lie before the range.
+      rig.awaitPublished(first);
       long nowMs = System.currentTimeMillis();
       List<Far> cases =
           List.of(
