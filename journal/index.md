@@ -243,6 +243,7 @@
 - [New seeds before the release of 0.3.0](measurements/seeds-before-the-release.md): a measurement. Five had late results: two from open bugs, and three because the check is stricter than the rules.
 - [Form 6 and standbys that follow, against 0.5.0](measurements/speed-of-form-6-and-standbys.md): a measurement. A failure costs a quarter of the time that it did. The CPU is unchanged, where it should have halved.
 - [What the cheaper parts add up to](measurements/speed-of-the-merged-code.md): a measurement. A failure at peak costs about a third of the time. No gain in CPU at the reference load, and a backlog at five times that.
+- [Snapshots and staying clients, against 0.5.0](measurements/speed-with-snapshots.md): a measurement. The CPU fell by a fifth. A failure now costs about twice what it did with standbys that followed all the time.
 - [What is left of a takeover, and why a patient compiler does not cure it](measurements/takeover-and-the-compilers.md): a measurement. The timeout, the wait for senders, and a replay that lacks a processor. A low priority for the JIT gains too little.
 - [Ten machines at the target's rate for each](measurements/ten-machines.md): a measurement.
 - [From a crash of all until the nodes have joined](measurements/time-to-join.md): a measurement. In cold code and the JIT, and not in waits of the voters.

@@ -5,7 +5,7 @@ Status: in force. The first standby fetches a snapshot of the owner's state two 
 ## The problem
 
 Five nodes took 2.9 cores at 12 M events/s, and a profile showed that every event was counted twice. [The following standby](follow-by-default.md) took 0.48 cores, and 0.14 more to read its copy from files.
-Yet only a failure near a window's end needs a standby that is caught up. Before that there is time to replay. A planned move had the same cost in another place: its heir replayed the window so far, [which was too dear on forty machines](../../measurements/where-the-time-goes.md#what-stands-in-the-way).
+Yet only a failure near a window's end needs a standby that is caught up. Before that there is time to replay. A planned move had the same cost in another place: its heir replayed the window so far, [which was too dear on forty machines](../../measurements/where-the-time-goes.md#what-stood-in-the-way-then).
 
 ## What a snapshot costs
 
