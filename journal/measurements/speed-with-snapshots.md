@@ -19,7 +19,7 @@ One profile on a quiet machine, in cores of 3.2: counting at the owners 0.47 and
 
 The whole machine still used 24% more CPU than with 0.5.0, presumably in the clients.
 
-## Three faults in each run (c243d25a)
+## Three faults in each run (3e8e33cf)
 
 | Run | 0.5.0: results, s | Receipts p99, ms | Host | Now: results, s | Receipts p99, ms | Host |
 |---|---|--:|--:|---|--:|--:|
