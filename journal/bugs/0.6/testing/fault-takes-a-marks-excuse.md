@@ -1,6 +1,6 @@
 # A fault took away the torture's excuse for an earlier mark
 
-Status: fixed in the judge. The change excuses one more case, and has yet to be checked by someone who did not write it.
+Status: open. The change below was taken back, since it excuses more than the judge did. It is kept as [a patch](fault-takes-a-marks-excuse.patch), and the false alarm can recur.
 
 `TortureIT.keepsEveryPromiseWithLargeEntriesOnBadDisks` failed once: a window of 81,993 events lacked none, and was `cut_short`. It was shown 0.3 s before a power cut.
 

@@ -61,21 +61,6 @@ final class CutShortCheck {
     }
   }
 
-  /**
-   * Some of them are made only after the window, and a fault in that time stops their senders. Then
-   * the last window before it that has its full count stands in.
-   */
-  private long untimelyOf(RunTimeline.Window window, RunTimeline timeline) {
-    int reach = Fact.Redated.MISDATED_WINDOWS;
-    long untilMs = timeline.settings().layout().endOf(window.window() + reach);
-    boolean stopped =
-        timeline.faults().stream()
-            .anyMatch(fault -> window.endMs() <= fault.atMs() && fault.atMs() < untilMs);
-    return Math.max(
-        untimely.getOrDefault(window.window(), 0L),
-        stopped ? untimely.getOrDefault(window.window() - reach, 0L) : 0);
-  }
-
   void finish(RunTimeline timeline, long lastWindow) {
     long windowMs = timeline.settings().layout().windowMs();
     // The cluster cannot miss senders that it has never heard.
@@ -97,7 +82,7 @@ final class CutShortCheck {
       findings.checked(Promise.MARKED, 1);
       long lack = lacks.getOrDefault(window.window(), 0L);
       long unaffirmed =
-          untimelyOf(window, timeline)
+          untimely.getOrDefault(window.window(), 0L)
               + slowByLagMs.values().stream()
                   .mapToLong(slow -> slow.mostUnaffirmed(window, timeline.settings().graceMs()))
                   .sum();

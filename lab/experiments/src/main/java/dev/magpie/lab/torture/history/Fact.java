@@ -52,10 +52,7 @@ public sealed interface Fact {
    *
    * @param untimely further ones, from the senders that misdate events on purpose
    */
-  record Redated(long atMs, long window, long events, long untimely) implements Fact {
-    /** Those senders date an event up to so many windows from the time when they make it. */
-    public static final int MISDATED_WINDOWS = 3;
-  }
+  record Redated(long atMs, long window, long events, long untimely) implements Fact {}
 
   /**
    * A sender without watermarks was told to try again, or went on trying a second after it had

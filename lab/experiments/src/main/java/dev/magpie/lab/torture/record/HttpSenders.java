@@ -151,8 +151,7 @@ final class HttpSenders {
 
     /** Some batches straddle several windows, sealed ones and far future ones among them. */
     private Batch nextBatch() {
-      long scatterMs =
-          random.nextInt(4) == 0 ? Fact.Redated.MISDATED_WINDOWS * layout.windowMs() : 1;
+      long scatterMs = random.nextInt(4) == 0 ? 3 * layout.windowMs() : 1;
       List<Event> events = new ArrayList<>();
       for (int i = random.nextInt(30); i >= 0; i--) {
         events.add(traffic.next().event(notebook.nowMs() + random.nextLong(-scatterMs, scatterMs)));

@@ -337,23 +337,6 @@ final class CheckerTest {
     expect(Promise.MARKED, "lacks 0");
   }
 
-  @ParameterizedTest
-  @CsvSource({"30, 900, true", "0, 900, false", "30, 5000, false"})
-  void earlierMisdatedEventsExcuseAMarkOnlyIfAFaultKeptTheWindowsOwnFromBeingMade(
-      long misdated, long faultAfterMs, boolean excused) {
-    run.cutShort = true;
-    for (long window = FIRST - 3; window < FIRST; window++) {
-      run.more.add(new Fact.Redated(LATE_MS, window, 0, misdated));
-    }
-    long faultMs = LAYOUT.endOf(LAST) + faultAfterMs;
-    run.more.add(new Fact.Fault(faultMs, faultMs + 50, "power cut", Demand.NOTHING));
-    if (excused) {
-      assertThat(run.check().ok()).isTrue();
-    } else {
-      expect(Promise.MARKED, "lacks 0");
-    }
-  }
-
   @Test
   void sendersWithSlowClocksAndManyEventsExcuseMarks() {
     run.cutShort = true;
