@@ -184,7 +184,7 @@ class BadDiskTest extends StorageFixture {
     WriteOffs writeOffs = new WriteOffs(next.documents);
     await(() -> Stream.of("a", "b", "c").noneMatch(writeOffs.read().join()::isGone));
     Written later = new Written("later", 100);
-    later.append(next.takeOver("later", 1), 5);
+    later.append(writeToThree(next, "later", 1), 5);
     next.close();
     cluster.stop("a", "b", "c");
     cluster.start("a", "c");

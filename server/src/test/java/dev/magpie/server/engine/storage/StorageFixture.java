@@ -38,12 +38,19 @@ abstract class StorageFixture {
     cluster.close();
   }
 
-  /** Takes the log over, and waits until its open segment has three members that can vouch. */
   LogWriter writeToThree(StorageCluster.Client client, long epoch) throws Exception {
+    return writeToThree(client, LOG, epoch);
+  }
+
+  /**
+   * Takes the log over, and waits until its open segment has three members that can vouch. A plain
+   * takeover leaves out a node that the client has not heard yet, and nothing then waits for it.
+   */
+  LogWriter writeToThree(StorageCluster.Client client, String log, long epoch) throws Exception {
     Health health = client.store.health();
     StorageCluster.await(
         () -> health.choose(3).stream().filter(n -> health.of(n).isUp()).count() == 3);
-    LogWriter writer = client.takeOver(LOG, epoch);
+    LogWriter writer = client.takeOver(log, epoch);
     StorageCluster.await(() -> writer.copies() == 3);
     return writer;
   }
