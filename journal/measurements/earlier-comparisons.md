@@ -92,3 +92,29 @@ One request in a hundred times out at 10 s, so p99 stands at the edge of a cliff
 | `chain/16/chain` (a cluster's default) | 2 | 38,705 | 76,808 | 145 | 11.3 | 81 |
 | `kary:16` | 2 | 27,153 | 86,381 | 105 | 11.7 | 85 |
 | `balanced` | 8 | 53,669 | 155,226 | 184 | 6.2 | 71 |
+
+## Other summaries on narrow and cliff latencies
+
+These are from the later run of `scripts/compare accuracy 11`, whose other figures are in [the comparison](../../docs/benchmarks/comparison.md#accuracy-and-size).
+
+Every latency between 100 and 101 ms:
+
+| narrow | Interval %, mean | worst | Error %, mean | worst | Truth outside | KB a shard | Fold ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Magpie | 0.003 | 0.014 | 0.000 | 0.001 | 0 of 480 | 6.6 | 17 |
+| KLL (k = 200) | 0.021 | 0.033 | 0.002 | 0.006 | 0 of 480 | 31.0 | 26 |
+| REQ (k = 12) | 0.008 | 0.035 | 0.001 | 0.012 | 3 of 480 | 41.6 | 66 |
+| DDSketch (α = 1/256) | 0.78 | 0.78 | 0.13 | 0.32 | 0 of 480 | 0.2 | 0 |
+| t-digest (200) | – | – | 0.000 | 0.002 | – | 13.7 | 41 |
+| HdrHistogram (2 digits) | 0.51 | 0.51 | 0.12 | 0.13 | 0 of 480 | 0.7 | 7 |
+
+One request in a hundred times out at 10 s, so p99 stands at the edge of a cliff:
+
+| cliff | Interval %, mean | worst | Error %, mean | worst | Truth outside | KB a shard | Fold ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Magpie | 0.31 | 0.78 | 0.063 | 0.49 | 0 of 480 | 19.1 | 60 |
+| KLL (k = 200) | 1,368 | 37,172 | 35.85 | 1,186 | 0 of 480 | 31.0 | 25 |
+| REQ (k = 12) | 65.99 | 1,240 | 17.87 | 917 | 1 of 480 | 41.6 | 65 |
+| DDSketch (α = 1/256) | 0.78 | 0.78 | 0.096 | 0.39 | 0 of 480 | 15.5 | 8 |
+| t-digest (200) | – | – | 23.68 | 473 | – | 13.7 | 38 |
+| HdrHistogram (2 digits) | 0.62 | 0.78 | 0.10 | 0.38 | 0 of 480 | 7.4 | 18 |

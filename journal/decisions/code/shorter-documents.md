@@ -22,3 +22,8 @@ Much of the gain is therefore moved text, and not deleted text. The proofs, 7,10
 Every test that is marked `@ExpectedToFail` had a known issue. One known issue, a pause beside a lost voter, has no such test: its test asserts the wait instead. The page had claimed that all were marked.
 The page on overload still said that windows wait through the first minute of an overload, where the closing rule gives them 3 s.
 The pages on trade-offs and on faults of real machines gave figures from before version 0.2, with only a commit's hash to show it.
+
+## The cut before 0.6.0
+
+The pages had grown to 75,746 words, and the aim was under 55,000. Lists of routes, options and metrics gave way to `/openapi.json`, `--help` and the help lines of `/metrics`, and what two pages both said stayed in one.
+About 4,700 words of internal thresholds and old forms went to the ends of the entries that had decided them.

@@ -113,3 +113,25 @@ In the simulation they hold 1.5 s for the first window and 1 s after it, with un
 - It takes about 380 lines more than what it replaced.
 - A machine that stays slow is tried again after 12 s, and then ever more seldom. A hog does not show on a node without work, so a try costs two moves.
 - A node without logs measures itself only while a partner asks, and never announces a limit. So a slow idle node can be a first standby.
+
+## The rules in 0.6
+
+Every result waits for the slowest owner, so work follows capacity. Ten times a second a node sends a probe the way of a batch: through the threads of its port and its groups, and over the link to its nearest partner, or a typical one if all are slow.
+Senders and disks are left out, since any owner would wait for them. It also asks one partner how that one fares, so the cost is the same in a cluster of any size (`Lateness`).
+
+A node whose batches wait also asks the six ready nodes with the fewest logs, wherever they are on the ring. It is *late* only beside others, so a cluster in which all are overloaded moves nothing.
+
+| Signal | It is late if |
+|---|---|
+| Batches wait | Its last twelve probes took 125 ms on average, and three times as long as those of two other nodes. None counts for over 400 ms, so a stall or two is not enough. |
+| Parts come late | Against most of its partners, half of its parts came 400 ms after the partner's and took twice as long, and three or more of its probes were slow meanwhile. It acts once the result is out. |
+
+A surge on one node alone is given up to 20 seconds to pass, since another machine would do no better with it.
+Otherwise a late node offers half of its logs at once, and again if it stays late. Each goes to the node with the fewest logs among those whose probes take under 30 ms.
+The results log goes first. A log that it has just taken from a late owner stays, so a group that is too heavy for any machine does not go round.
+The late node announces the rest as its *limit* (`LogLimit`). A node with a limit gets no logs beyond it, stands by last, relays no parts, and follows no log if it was late. A node that loses a log to a standby has a limit of none.
+
+The limit first rises after 12 seconds, once the node has stayed in touch with the cluster and gets a fair share of a processor. That pause doubles with each relapse, up to 13 minutes.
+It rises by one for each window in which, as in the one before, its probes were so quick that they would match other nodes' with another log. A node that was only paused or cut off gets its whole share back at once.
+
+A node that has just started begins at none, and doubles its limit with each such window.

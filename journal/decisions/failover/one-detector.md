@@ -129,3 +129,37 @@ overload, but not in its first second, and not when the machines stall at differ
 - **Takeovers became quick enough to be followed by a second round of counting,** which made a late window later. That round must now end 280 ms after the grace, not 450.
   We did not measure how often this cuts it short on slow machines.
 - **A receipt ended the client's search for another node, even when one old batch was stuck.** The client then dialled 426 times in a minute.
+
+## The rules in 0.6
+
+A `Standby` is `WATCHING`, `PREPARING`, `CLAIMING` or `URGING`, and watches again if the owner catches up. Once urged, the first bears only the timeout.
+A standby that could not fence the log, or whose compute threads hang, waits 12 seconds longer. One that lacks the memory waits for the owner's session to expire.
+A standby also catches up when the publisher asks it for a part that the owner is late with.
+
+After a restart of all, a node that meets a crowd of senders leaves them in its listener's queue until all groups serve, for at most three seconds after it has joined and ten after its start (`Opening`).
+
+If a machine's partners are down, the next machines on the ring stand in, as they do for standbys with [a limit](../../../docs/design/failover.md#a-late-owner). With only two zones, standbys also come from the nearest four machines of the other zone. ([Why](../storage/copy-sets.md))
+
+The shorter patience for a result that is due needs windows of ten timeouts or more, at most ten nodes, an owner whose recent replies all came within 100 ms, and most of the panel to have answered that round. A node that reaches ZooKeeper through the silent one looks for another voter at once.
+Heartbeats are padded beyond 1,500 bytes, so a link that loses only full packets counts as cut.
+
+A standby's patience follows the last 12 seconds:
+
+| If | The standby |
+|---|---|
+| It does not hear most of a *panel* of five nodes, the same for all | counts no silence, so only one side of a split network takes logs |
+| It has heard from the cluster late, or other nodes have replied slowly | bears four times that delay |
+| It has stalled itself, or most owners have | excuses a stall of four times that length |
+| Its processors are 95% busy | bears 1.2 s of silence, and after two seconds of that a stall of 3.2 s |
+| It has stood still for over 800 ms | measures the lag from when it woke |
+| The owner's session with ZooKeeper has expired | needs no panel, and bears only the timeout |
+| The log's last owner could not open it either, or all nodes have just started | gives the owner 12 seconds |
+
+Each node announces its `Availability` in ZooKeeper, and `Placement` plans by that.
+
+| Availability | Means | Effect |
+|---|---|---|
+| `READY` | Nothing is amiss. | It gets its share. |
+| `LEADING` | It leads the ZooKeeper voters, whether or not it is ready. | With five or more machines up, its machine hands its logs to others. It still stands by, but not first, since it has never run an owner's code. |
+| `UNREADY` | It has just started and its code is cold, it has a limit, or its compute threads hang. | It keeps the logs that it has, and stands by last if two other standbys are ready. It declines offers, unless the owner is going away or its limit has risen. |
+| `LEAVING` | It is shutting down. | It offers its logs at once. |

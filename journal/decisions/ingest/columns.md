@@ -68,3 +68,30 @@ stored half as much again: without entropy coding, a hexadecimal digit takes a b
 
 A reader's replay was bounded by the size of what it unpacks. Columns can be 30 times smaller than
 their batches, so that bound no longer held. `Replays` now bounds the batches too.
+
+## The bytes of forms 4 and 5
+
+Form 4 has the regions and the number of events as rows do, and then:
+
+| Field | Type | Meaning |
+|---|---|---|
+| first time, least step | two `int` | An event's time is that of the one before, or the first time, plus the least step and its own step. |
+| widths | three `uint` | Of the next three columns: at most 40, 16 and 56. |
+| flagged | `uint` | How many events have flags. |
+| latencies, region indexes, steps | three columns | Each has a number for each event. |
+| flags | a column of 24 bits | 256 × index + flags, for each flagged event in order. |
+| merchants | `list of text` | In order of first mention. A name may be listed twice, but every entry must be used. |
+| merchant indexes | a column | As wide as the last index needs. |
+| padding | zeros | 8 bytes, or as many more as make the payload 5 bytes for each event. |
+
+Form 5 is form 4 with these fields in place of the list of merchants. A name is the prefix and its rest, and has under 128 bytes.
+
+| Field | Type | Meaning |
+|---|---|---|
+| merchants | `uint` | How many are listed. |
+| prefix | a `uint` length, and bytes | At most 16. It may end within a character. |
+| least length, width | two `uint` | The width is at most 8. |
+| lengths | a column | Each rest's length, less the least. |
+| digits | `uint` | 0 if the rests follow as they are, one after another. Otherwise it is the length in bytes of the next two fields, which replace them. |
+| blocks | `list of` 8 bytes | Each stands for 16 bytes of the joined rests, the last of which is padded. Its bytes' low halves give the first eight, and their high halves the others, as `0` to `9` and `a` to `f`. |
+| exceptions | any number of (`uint`, 8 bytes) | These bytes replace those that begin at 8 times the number. |

@@ -172,3 +172,18 @@ Commit d8a60954 against 0.3.0, in turn on an idle AMD EPYC with 32 cores, each w
 
 **The gain that credit showed by itself at 12 M events/s is not seen here.** Its worst results were 2.5 to 5.0 s with three copies and its first client. The steady load also costs about 9% more CPU than 0.3.0.
 We did not trace either. The fourth copy, the two further voters and the client's longer timeout while it is held are the differences to try one at a time.
+
+## The finer rules in 0.6
+
+Where clients are led to the group's owner, the other nodes begin with twice a group's limit of credit between them, so that forty of them cannot overfill its inbox. A former owner keeps its limit while senders use it, and any node at which they gather earns more by prompt answers.
+
+No source gets more once it holds half of the limit, and a request that stalls for 100 ms loses its credit. A refused batch keeps its credit for a while, so that a flood of bad batches costs little.
+
+With form 6, the gaps between the notices to a held client grow with the wait, up to 2 s, and each receipt announces the next. That stops if the group itself is silent, since another node may reach it.
+
+A trace export has no single source to peek at, so it waits unparsed in a buffer. Spans cost far more than other events, so a group saves them in rounds, between its other work.
+
+A node doubles the interval that it asks of clients, up to 2 s, while its processors are over 40% busy and a fifth of their time goes to anything but its own code, or while a thread of its port is 70% busy.
+It halves the interval once that load has fallen by two fifths. It asks nothing at under 800 batches a second for each of those threads, and asks for 4 s at over 4,000. Meanwhile its groups save every 100 ms, and not every 50.
+
+A client that is asked stays quiet for up to a second after a window's end. Towards the next end it returns to its own interval, so that the result waits for a small batch.

@@ -96,3 +96,74 @@ The histograms themselves are not shrunk. A region has at most 4,352 cells of a 
 
 - Without tokens, a sender that uses many source names can fill a group's allowance for all others.
 - A small node has room for two groups of eight shards at the reference load. With 16 shards to a group it would answer 429 around each seal, by calculation.
+
+## The shares
+
+These are the shares of 0.6 (`HeapShares`, `Loans`).
+
+| What | Share of the heap | Beyond it |
+|---|---|---|
+| The groups that the node runs or replays: windows, sealed parts and sessions | 40%, or 60% on a node that has only the `shard` role | see below |
+| Batches that the node has taken from clients and not yet answered | 4%, or 24% without the `shard` role, and one request more | they [wait for credit](../../../docs/design/overload.md#flow-control) |
+| Batches that wait for a group's log, and their copies in entries | 3%; for one group 16 MB | 429 |
+| The parts that the publisher is gathering | 5%: two fifths for the windows that wait, two fifths (at least 40 MB, or an eighth of a smaller heap) for the next one, and a fifth (at least 16 MB, or a 32nd) for one large part | a part stays with its owner until its window is next; such parts are then fetched one at a time, and merged as they come |
+| Results at hand | 1%, and the newest in any case | read from the log |
+| Stored summaries in the cache | 2% | read again |
+| Stored summaries that are being folded | two folds at once, or one under 160 MB, of 5% or 64 MB each | a larger node is asked, or else 503; a range with too many regions gets 400 |
+| Bodies that are being inflated and parsed | 6%, which is two of the largest bodies or more | they wait, and then get 429 |
+| Requests that are arriving, unread answers, and input that connections hold | 2% each, or 1% with only the `shard` role | [429, or the connection is closed](../../../docs/reference/api.md#limits) |
+| Large answers that are being read. Only their slices count as unread, and those are copied out of the heap | the 2% of the unread answers, and the largest in any case | 429 |
+| Open connections, and closed ones whose request has not ended | 7%, or less under 400 MB. 1% with only the `shard` role | closed at once |
+| Scans for queries, and their parts | 4% but at least 16 MB, and above 2 GB what the folds of summaries leave of 10%. Parts that wait for a thread get a quarter more | scans end early, and parts are merged early or scanned again; then 429 |
+| Replays for readers | 4%, at 8 MB each, but at least three | 429 |
+
+Replays, scans and the folds of summaries and of the history borrow their memory. They get only what is left by the other shares, by what the groups hold just now, and by 7% (at least 14 MB) for BookKeeper, ZooKeeper, the garbage collector and the work in hand.
+
+Direct memory is shared like this:
+
+| What | Share of it | Beyond it |
+|---|---|---|
+| Messages that wait to be sent to other nodes, those that it relays included | a quarter. One connection gets half of what the others leave, and 32 MB at most | the request fails, and is tried again. One that ends while it waits is dropped |
+| Messages that are arriving from other nodes | a quarter | that connection is closed, and so is one whose message has been arriving for over 2 s |
+| Entries that wait for one storage node | an eighth, and 32 MB at most | that node misses them, and is caught up or replaced |
+| Entries that have been read, and wait for a thread | an eighth | they are read again |
+| Input from a sender that hangs up while it is held | 256 KB | dropped |
+
+A group's allowance is shared like this:
+
+| Within the allowance | Bound | Beyond it |
+|---|---|---|
+| Open windows, be they current, overdue or ahead, and those being sealed | whatever the rest leaves | 429 |
+| Overdue windows still open after an outage | 36, none older than `max_wait`, and fewer if memory refuses a batch | older ones are sealed, and late events redated |
+| Regions in one window | 4,096 | 429 |
+| Sealed, unpublished parts | a quarter, and 32 parts; the oldest in any case | made again from the log when asked for |
+| Counter tables after the seal | the last window's, until it is published | no second round |
+| Sessions of a group, the [OpenTelemetry spans](../../../docs/guide/opentelemetry.md#how-many-spans) that it remembers, and their checkpoint | 1% of the heap in [the default layout](../../../docs/reference/alerts.md#magpiesessionsfilling). Either kind may take 70% of that, and both 80%; a [token](../../../docs/guide/security.md#limits-for-each-token) or a source gets less | 429 for new sessions or spans |
+| The progress of live sessions | 8% of that share, which is about 13,000 sessions in a group | the group waits for the grace |
+| The roster for `cut_short` | as much again, which is about 3,000 sessions or exporters without watermarks in a group | further ones are judged together, and are not named |
+| The digests and datings of a group's recent batches | the rest of that share | sessions remember fewer numbers |
+
+The client port has these further bounds:
+
+| What | Limit | Beyond it |
+|---|---|---|
+| The events of one trace export, at 48 bytes each and their names | as much | 413 |
+| Requests over 16 KiB that arrive without credit, all together: trace exports, bodies whose first kilobyte lacks `source`, and those that come slowly | 2% of the heap | 429 for the caller that holds the most |
+| Answers that wait for their readers, all together | as much again | the reader is cut off |
+| Answers over 256 KiB that are being read. One that many read counts once, and the largest does not count | as much again | readers are broken off, oldest first, if their token has more of them, or has as many and they have taken over a second; else 429 |
+| What connections keep between two reads: small requests that have arrived in part, and pipelined input | as much again | of the token that keeps the most, the connections that have kept the most for the longest are closed |
+| Large or gzipped bodies that wait to be parsed | an eighth of the connections, for 5 s | 429 |
+| Of those, senders that have hung up on a node that is not secured | half | 429 for further sends over HTTP |
+| Connections with one [scope](../../../docs/guide/security.md#tokens) | three quarters of those | 429 |
+| Requests that one connection has sent ahead | 8 in a turn. Those that average over 512 bytes are taken once they are read | it waits for its next turn, so that other callers need not |
+
+Each listener has these:
+
+| | Client port | Peer, storage and metadata ports | Quorum and election ports |
+|---|---|---|---|
+| TLS | 1.3 or 1.2 | 1.3 | 1.3 |
+| Time to prove oneself | 10 s | 10 s | 10 s |
+| Room for those who have not | a quarter of the connections | 1,024 in all | 128 in all |
+| Connections | [by memory and descriptors](../../../docs/reference/api.md#limits) | 8,192 each | only nodes get further |
+| Size | [16 MiB, also when inflated](../../../docs/reference/api.md#limits) | a frame: 33, 5 and 1 MiB | ZooKeeper's, 1 MiB |
+| Idle time | 5 minutes; 1 for a stalled request or reader | 2 minutes, 10 minutes, a session's 6 s | 5 s for a follower; votes may rest |

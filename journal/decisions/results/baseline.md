@@ -52,3 +52,13 @@ Counts for a histogram in each result would have cost about 1 KB a result, and t
 
 In [the same run](suspects.md#on-a-cluster), each incident began in the middle of a 10 s window. The surge and the failures were listed in that window, and the vanished merchant, the silent region and its 21 sources in the next.
 Nothing else was listed. The publisher was killed and restarted during the failures, and all three nodes then gave the same bytes, with the same `since`. A real Prometheus fired one alert for each of these five and for both suspects, within 45 s of the onset, and no other.
+
+## The finer rules in 0.6
+
+A quiet region's limit can be of no use once it gets four times its usual events, of under 1,000 a window. If over a third of them are slow, that window's p99 is the limit for the time being, while the usual p99 stays. This applies in windows that [teach the baseline nothing](../../../docs/reference/suspects.md#the-baseline), and in others if the region usually has only a handful of events.
+
+More than 1% of ordinary events may exceed a limit that was learnt from few events, or that is out of date. A name's share is then taken to be that much higher, so nobody is blamed who is as fast as the rest of the region. Summaries do not tell a name's region, so the one with the highest share counts.
+
+Labels' findings follow the other changes, with up to 20 of each kind, most events first. But slow ones go by their `q` before that, and failing ones by their events times the square of the rise. Each has the `events` and `amounts` (up to eight units) of one `window`, which is normally the one before the result's.
+
+Only a region that has had no other window yet takes its `slow_us` from windows that teach the baseline nothing. A window that is over a third below a region's p99 or failed share counts for at most two usual ones. A milder rise of a p99 or a share counts as at most 20%, plus what luck explains. So in a busy region a settled p99 needs about an hour of 10 s windows to double.

@@ -196,3 +196,46 @@ A long election also dials afresh every five seconds, since after a split TCP ma
 
 Every node watches `view`, which guides its work but may be stale: a dead node's session lasts about 6 s. What must be right is decided by compare-and-set, or read after a vote.
 Above 32 members, nodes ask [less often](../../../docs/benchmarks/scaling.md#what-keeps-it-bounded), and the times on this page grow.
+
+## Further rules in 0.6
+
+**Choosing members.** A writer avoids slow machines, even if one zone then gets two copies. But while its links to all other zones are poor, its own zone may be failing, so it keeps a copy in each that takes entries.
+
+**A copy of the cluster** shares the names that every request carries. So a node connects to a storage address that it found on joining only once that node knows it as a member, or has had a session for longer than an inherited one lasts.
+And it fences a bookie, or writes back to it, only once its own metadata shows that bookie's [mark](../../../docs/design/storage.md#storage-does-not-trust-the-metadata).
+
+A member that was down when the segment began is *left out*: the manifest says so, it gets no entries, and no takeover waits for it. A writer whose receipts take two copies begins such a segment once a member has been away for 30 s.
+With any other member down, the other two must have run since the segment began. Writers roll over within about half a second of a member's return, so a rolling restart leaves that true.
+
+Each takeover from four members counts the fourth's five seconds anew, from when the three have answered.
+It then asks the other storage nodes. If a witness has an entry that the three lack, or any disk is ahead of the metadata, it waits for the fourth without a limit.
+
+A writer that is resumed from a snapshot numbers new entries as it did those that it has forgotten, so members may hold two *versions* of an entry. The member on the writer's machine may have taken both, and so has no vote.
+The other three keep the first that they get. A takeover keeps a version only once two of them have synced it, and replaces no other, so two takeovers cannot differ.
+If two differ and the third is silent, it waits.
+
+Each entry holds the checksum of the one before. The manifest records a closed segment's last checksum, so a reader can tell which version won.
+
+If the manifest says that the segment's receipts took all three, one member without such a loss shows the end, once both others have answered or are given up.
+A fourth member that a takeover did not hear checks the segment's end when it returns, and reports acknowledged entries beyond it.
+
+A node also takes over a copy of each segment that has two in another zone and none in its own, while half of its space stays free.
+
+A draining node is replaced in all its segments. If the cluster then keeps three copies, a fourth member leaves once the other three say that theirs are whole. A paused writer might still add it to a new one, so drains are numbered, and a manifest refuses members that were chosen before the drain's number.
+
+A member that is left out because it is full or behind is told so, and then refuses a writer that has forgotten that.
+
+Among the voters, a follower that cannot dial its leader asks to be called back. If that fails too, the next election passes over that leader, which also loses a tie. Where a link is cut, a third voter passes questions and promises on.
+
+A filling disk goes through these stages:
+
+A disk's *reserve* is a tenth of its file system, between 64 MB and 2 GB, and a third at most. It includes the ballast file. A node that was full takes events again at once if it has an eighth more than its reserve, and after 20 s if it has less to spare.
+
+| Free space | What happens |
+|---|---|
+| Below the reserve, or over `max_bytes` | Logs go on without this node if they can. Otherwise new events are refused, while seals and results are still written. |
+| Below half of it | Large checkpoints of sessions wait. Up to 16 MB further down, a ballast file of up to 32 MB is deleted. |
+| Below a quarter | Only small entries and a takeover's write-backs are taken. |
+| Below a sixteenth, or 12 MB if that is less | The disk is *spent*. Seals and results come ever more rarely, so that the rest lasts until something expires. Events are refused while results are over two retentions behind. |
+| The last 4 MB | They are left to the metadata, which a trim must change. Reads, fences and deletions go on. |
+| None | The store stops, and the node still deletes what others trim. |

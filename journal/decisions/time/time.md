@@ -42,3 +42,14 @@ Clocks that are more than ten seconds away draw no slew. Otherwise two clocks th
   time that they remember, and leap after five minutes. The simulation found this in one of 2,000 seeds.
 - After all machines were suspended, as a laptop is, the time is behind for five minutes, unless an operator runs `magpie leap`.
 - While the time is wrongly ahead, every event is redated, and if it is over 15 minutes ahead, a new [timed session](../../../docs/guide/sending.md#over-http) is refused as too old.
+
+## The finer rules in 0.6
+
+- A node that finds a gap of over a second in its elapsed time leaves it out until a quorum of voters has told it the time. Its groups wait a second for that.
+  Then it closes windows late, and answers 503 to a batch whose window may or may not be open.
+- Voters that were suspended take the time from any node that ran on, if most of their clocks agree with it. A node with an empty data folder gives nobody its time until it has joined.
+- When most voters start and must trust their clocks, up to eight other machines are asked too, and the time starts no later than half of all clocks show.
+  One clock that shows an outage of under five minutes outweighs a majority that shows a much longer one.
+
+- After a restart of all or a leap, one voter's clock that is behind the time marks an empty window as `cut_short`, and for ten minutes every window is marked that has only redated events.
+  One clock also marks it if the publisher has never yet heard all voters' clocks reach the time.
