@@ -62,6 +62,8 @@ public final class Checker {
       events = events == null ? new EventCheck(began.settings(), findings) : events;
     } else if (fact instanceof Fact.Acknowledged acknowledged) {
       events().add(acknowledged);
+    } else if (fact instanceof Fact.Numbered numbered) {
+      marks.add(numbered);
     } else if (fact instanceof Fact.HeldUp heldUp) {
       marks.add(heldUp);
     } else if (fact instanceof Fact.SlowClock slow) {

@@ -2,7 +2,9 @@ package dev.magpie.lab.torture.check;
 
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -14,7 +16,7 @@ final class CutShortCheck {
    */
   private static final double SHORT = 0.02;
 
-  /** Half that share. So few untimely events are no cause for a mark. */
+  /** Half that share. So few unaffirmed events are no cause for a mark. */
   private static final double WHOLE = 0.005;
 
   /**
@@ -29,7 +31,7 @@ final class CutShortCheck {
 
   private final Findings findings;
   private final Map<Long, Long> lacks = new HashMap<>();
-  private final Map<Long, Long> untimely = new HashMap<>();
+  private final Map<String, List<Fact.Numbered>> batchesBySession = new HashMap<>();
   private final Map<Long, Fact.Shown> results = new HashMap<>();
   private final NavigableSet<Long> heldUpMs = new TreeSet<>();
   private final Map<Long, SlowSender> slowByLagMs = new HashMap<>();
@@ -40,7 +42,10 @@ final class CutShortCheck {
 
   void add(Fact.Redated redated) {
     lacks.merge(redated.window(), redated.events(), Long::sum);
-    untimely.merge(redated.window(), redated.untimely(), Long::sum);
+  }
+
+  void add(Fact.Numbered batch) {
+    batchesBySession.computeIfAbsent(batch.id().session(), first -> new ArrayList<>()).add(batch);
   }
 
   void add(Fact.HeldUp heldUp) {
@@ -63,6 +68,10 @@ final class CutShortCheck {
 
   void finish(RunTimeline timeline, long lastWindow) {
     long windowMs = timeline.settings().layout().windowMs();
+    List<PlainSession> sessions =
+        batchesBySession.values().stream()
+            .map(batches -> new PlainSession(timeline.settings().layout(), batches.stream()))
+            .toList();
     // The cluster cannot miss senders that it has never heard.
     long heardMs =
         timeline.seconds().stream()
@@ -82,7 +91,7 @@ final class CutShortCheck {
       findings.checked(Promise.MARKED, 1);
       long lack = lacks.getOrDefault(window.window(), 0L);
       long unaffirmed =
-          untimely.getOrDefault(window.window(), 0L)
+          sessions.stream().mapToLong(session -> session.unaffirmed(window)).sum()
               + slowByLagMs.values().stream()
                   .mapToLong(slow -> slow.mostUnaffirmed(window, timeline.settings().graceMs()))
                   .sum();

@@ -8,6 +8,7 @@ import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Fact.Began.class),
   @JsonSubTypes.Type(Fact.Acknowledged.class),
   @JsonSubTypes.Type(Fact.Redated.class),
+  @JsonSubTypes.Type(Fact.Numbered.class),
   @JsonSubTypes.Type(Fact.HeldUp.class),
   @JsonSubTypes.Type(Fact.SlowClock.class),
   @JsonSubTypes.Type(Fact.SlowEvents.class),
@@ -48,11 +50,27 @@ public sealed interface Fact {
   record Acknowledged(long atMs, long window, List<Cell> cells) implements Fact {}
 
   /**
-   * Events of this window that count in another. More may follow.
-   *
-   * @param untimely further ones, from the senders that misdate events on purpose
+   * Events of this window that count in another, apart from those of the senders that misdate
+   * events on purpose. More may follow.
    */
-  record Redated(long atMs, long window, long events, long untimely) implements Fact {}
+  record Redated(long atMs, long window, long events) implements Fact {}
+
+  /**
+   * A sender without watermarks is done with a batch, and so with its number.
+   *
+   * @param earliestMs the time of its first event
+   * @param saved whether it got a receipt
+   * @param lateEvents by window, those that the receipt moved there from an earlier one
+   */
+  record Numbered(
+      long atMs,
+      BatchId id,
+      long madeMs,
+      long earliestMs,
+      long events,
+      boolean saved,
+      Map<Long, Long> lateEvents)
+      implements Fact {}
 
   /**
    * A sender without watermarks was told to try again, or went on trying a second after it had

@@ -19,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Senders that know only the HTTP API, and are as awkward as it allows. Several threads share a
@@ -114,6 +116,8 @@ final class HttpSenders {
     private final Traffic.Generator traffic;
     private final SplittableRandom random;
     private final List<Batch> acknowledged = new ArrayList<>();
+    // That of its newest batch.
+    private @Nullable Receipt lastReceipt;
 
     Sender(Session session, Traffic.Generator traffic, SplittableRandom random) {
       this.session = session;
@@ -123,12 +127,15 @@ final class HttpSenders {
 
     void run() throws InterruptedException {
       while (!stopping) {
+        long madeMs = notebook.nowMs();
         Batch batch = nextBatch();
+        lastReceipt = null;
         switch (random.nextInt(20)) {
           case 0 -> sendInvalid(batch);
           case 1, 2 -> sendImpatiently(batch);
           default -> sendUntilAnswered(batch);
         }
+        noteEnd(batch, madeMs, lastReceipt);
         long tooOld = session.sequences.get() - REPEATED_WITHIN;
         acknowledged.removeIf(old -> old.id().sequence() < tooOld);
         if (!acknowledged.isEmpty()) {
@@ -140,6 +147,26 @@ final class HttpSenders {
       if (!acknowledged.isEmpty()) {
         repeatUntilAnswered(acknowledged.get(acknowledged.size() - 1));
       }
+    }
+
+    private void noteEnd(Batch batch, long madeMs, @Nullable Receipt receipt) {
+      Map<Long, Long> late = new TreeMap<>();
+      List<Event> events = batch.events();
+      for (Receipt.Redated moved :
+          receipt == null ? List.<Receipt.Redated>of() : receipt.redated()) {
+        if (layout.windowOf(events.get(moved.index()).timeMs()) < moved.window()) {
+          late.merge(moved.window(), 1L, Long::sum);
+        }
+      }
+      notebook.write(
+          new Fact.Numbered(
+              notebook.nowMs(),
+              batch.id(),
+              madeMs,
+              batch.earliestMs(),
+              batch.size(),
+              receipt != null,
+              late));
     }
 
     /** Or a short record of a slow cluster might hold no second receipt to compare. */
@@ -222,6 +249,7 @@ final class HttpSenders {
         if (awaited) {
           receipts.acknowledged(batch, receipt);
           acknowledged.add(batch);
+          lastReceipt = receipt;
         }
       } catch (Refusal refusal) {
         status = refusal.status();

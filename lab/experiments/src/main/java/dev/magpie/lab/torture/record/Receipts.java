@@ -77,8 +77,8 @@ public final class Receipts implements BatchListener {
     int rowStart = layout.rowStartOf(batch.id().source());
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       Long movedTo = moved.isEmpty() ? null : moved.get(event.index());
-      if (movedTo != null) {
-        missed.add(layout.windowOf(event.timeMs()), timely);
+      if (movedTo != null && timely) {
+        missed.add(layout.windowOf(event.timeMs()));
       }
       int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
       Place place =

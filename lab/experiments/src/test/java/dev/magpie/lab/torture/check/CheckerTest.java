@@ -33,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -335,6 +336,61 @@ final class CheckerTest {
     run.cutShort = true;
     run.more.add(new Fact.HeldUp(LAYOUT.startOf(FIRST) + afterStartMs));
     expect(Promise.MARKED, "lacks 0");
+  }
+
+  /** The second of three batches is refused, saved after the results, or saved in time. */
+  @ParameterizedTest
+  @CsvSource({"false, 1, true", "true, 60000, true", "true, 1, false"})
+  void aSenderWithoutWatermarksExcusesAMarkOnlyWhileANumberIsMissing(
+      boolean saved, long tookMs, boolean excused) {
+    run.cutShort = true;
+    for (long window = FIRST; window <= LAST; window++) {
+      long madeMs = LAYOUT.startOf(window) + 100;
+      sendPlain(3 * window, madeMs, 10, true, 1);
+      sendPlain(3 * window + 1, madeMs + 100, 10, saved, tookMs);
+      sendPlain(3 * window + 2, madeMs + 200, 10, true, 1);
+    }
+    if (excused) {
+      assertThat(run.check().ok()).isTrue();
+    } else {
+      expect(Promise.MARKED, "lacks 0");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-3, 10", "3, 10", "0, 0"})
+  void aMissingNumberExcusesNoMarkOfOtherWindowsOrForTooFewEvents(long shift, long events) {
+    run.cutShort = true;
+    for (long window = FIRST; window <= LAST; window++) {
+      long madeMs = LAYOUT.startOf(window + shift) + 100;
+      sendPlain(3 * window, madeMs, events, true, 1);
+      sendPlain(3 * window + 1, madeMs + 100, events, false, 1);
+      sendPlain(3 * window + 2, madeMs + 200, events, true, 1);
+    }
+    expect(Promise.MARKED, "lacks 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "-3, false"})
+  void lateEventsWithoutWatermarksExcuseAMarkOfTheWindowInWhichTheyCount(
+      long shift, boolean excused) {
+    run.cutShort = true;
+    for (long window = FIRST; window <= LAST; window++) {
+      long madeMs = LAYOUT.startOf(window + shift) + 700;
+      BatchId id = new BatchId("plain", "session", window);
+      run.more.add(
+          new Fact.Numbered(madeMs + 1, id, madeMs, 0, 10, true, Map.of(window + shift, 10L)));
+    }
+    if (excused) {
+      assertThat(run.check().ok()).isTrue();
+    } else {
+      expect(Promise.MARKED, "lacks 0");
+    }
+  }
+
+  private void sendPlain(long number, long madeMs, long events, boolean saved, long tookMs) {
+    BatchId id = new BatchId("plain", "session", number);
+    run.more.add(new Fact.Numbered(madeMs + tookMs, id, madeMs, madeMs, events, saved, Map.of()));
   }
 
   @Test
