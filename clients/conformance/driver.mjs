@@ -13,7 +13,8 @@ function labelsIn(fields) {
 }
 
 const labels = labelsIn(process.env.LABELS?.split(" ") ?? []);
-const client = new MagpieClient({ source, urls: urls.split(","), cluster: cluster || undefined, maxPending: Number(buffer), labels });
+const [spool, spoolBytes] = [process.env.DRIVER_SPOOL, Number(process.env.DRIVER_SPOOL_BYTES ?? 2 ** 30)];
+const client = new MagpieClient({ source, urls: urls.split(","), cluster: cluster || undefined, maxPending: Number(buffer), labels, spool, spoolBytes });
 
 for await (const line of createInterface({ input: process.stdin })) {
   const [command, ...fields] = line.split("\t");
@@ -31,6 +32,6 @@ for await (const line of createInterface({ input: process.stdin })) {
     console.log();
   } else {
     const stats = await client[command](Number(fields[0]));
-    console.log([stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated].join(" "));
+    console.log([stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated, stats.spooled].join(" "));
   }
 }

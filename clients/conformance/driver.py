@@ -16,7 +16,8 @@ def labels_in(fields: list[str]) -> dict[str, str | int]:
 
 
 common = labels_in(os.environ.get("LABELS", "").split())
-client = Client(source, urls.split(","), cluster=cluster or None, max_pending=int(buffer), labels=common)
+spool, spool_bytes = os.environ.get("DRIVER_SPOOL"), int(os.environ.get("DRIVER_SPOOL_BYTES", 1 << 30))
+client = Client(source, urls.split(","), cluster=cluster or None, max_pending=int(buffer), labels=common, spool=spool, spool_bytes=spool_bytes)
 
 for line in sys.stdin.buffer:
     command, *fields = line.decode().rstrip("\n").split("\t")
@@ -36,4 +37,4 @@ for line in sys.stdin.buffer:
         print(flush=True)
     else:
         stats = client.stats() if command == "stats" else getattr(client, command)(int(fields[0]) / 1000)
-        print(stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated, flush=True)
+        print(stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated, stats.spooled, flush=True)

@@ -137,6 +137,10 @@ export class Reader {
     return this.#payload.subarray(this.#skip(count), this.#at);
   }
 
+  rest() {
+    return this.take(this.#payload.length - this.#at);
+  }
+
   unsigned() {
     for (let value = 0, weight = 1; weight < 2 ** 64; weight *= 0x80) {
       const byte = this.#payload.readUInt8(this.#skip(1));

@@ -1,4 +1,5 @@
 // The public client, which index.d.ts documents.
+import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "./clock.js";
 import { leavers, TIMEOUT_MS } from "./exit.js";
 import { faultOfAmount, LabelCache } from "./labels.js";
@@ -15,6 +16,11 @@ import { LATENCY_LIMIT_US, NO_LABELS } from "./wire.js";
 export { Labels } from "./labels.js";
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
+// A close waits so long for the disk, however short its timeout.
+const DISK_MS = 1_000;
+
+/** @param {number | null} timeoutMs a signal's listener is passed the signal's name, and a callback null */
+const orDefault = (timeoutMs) => (timeoutMs === null || isNaN(timeoutMs) ? TIMEOUT_MS : Math.min(timeoutMs, LONGEST_TIMER_MS));
 
 /** @implements {Declared} */
 export class MagpieClient {
@@ -29,10 +35,13 @@ export class MagpieClient {
   /** @type {Leaver} */
   #leaver = {
     accepted: () => this.#outbox.accepted,
-    settled: () => this.#outbox.settled(),
+    settled: () => this.#outbox.settled(true),
     leave: (timeoutMs) => this.#leave(timeoutMs),
     stay: () => this.#sender.stay(),
-    stop: () => this.#stop(),
+    stop: () => {
+      this.#stop();
+      this.#sender.spool?.stopAtExit();
+    },
   };
 
   /** @param {Options} options */
@@ -95,7 +104,7 @@ export class MagpieClient {
   async flush(timeoutMs = TIMEOUT_MS) {
     const { accepted } = this.#outbox;
     if (this.#outbox.settled() < accepted) this.#sender.sendNow();
-    await this.#until(() => this.#outbox.settled() >= accepted, timeoutMs);
+    await this.#until(() => this.#outbox.settled() >= accepted, orDefault(timeoutMs));
     return this.stats();
   }
 
@@ -105,9 +114,11 @@ export class MagpieClient {
 
   async close(timeoutMs = TIMEOUT_MS) {
     this.#outbox.closed = true;
-    this.#sender.leave();
-    await this.#until(() => this.#sender.isDone() || !leavers.has(this.#leaver), timeoutMs);
+    const { spool } = this.#sender;
+    this.#sender.leave(orDefault(timeoutMs));
+    await this.#until(() => this.#sender.isDone() || !leavers.has(this.#leaver), Math.max(orDefault(timeoutMs), spool ? DISK_MS : 0));
     this.#stop();
+    if (spool) await Promise.race([spool.stop(), sleep(DISK_MS, undefined, { ref: false })]);
     return this.stats();
   }
 
@@ -118,9 +129,9 @@ export class MagpieClient {
   #leave(timeoutMs) {
     const outbox = this.#outbox;
     const { accepted } = outbox;
-    const isOver = () => this.#sender.isDone() || !leavers.has(this.#leaver) || (outbox.accepted > accepted && outbox.settled() >= accepted);
+    const isOver = () => this.#sender.isDone() || !leavers.has(this.#leaver) || (outbox.accepted > accepted && outbox.settled(true) >= accepted);
     if (isOver() || outbox.settled() === this.#stuckAt) return undefined;
-    this.#sender.leave();
+    this.#sender.leave(timeoutMs);
     return this.#until(isOver, timeoutMs).then(() => {
       // A wait that had only the rest of the time proves little.
       if (!isOver() && timeoutMs > TIMEOUT_MS / 2) this.#stuckAt = outbox.settled();
@@ -141,7 +152,7 @@ export class MagpieClient {
   /**
    * Its timer keeps the process alive.
    * @param {() => boolean} isOver
-   * @param {number | null} timeoutMs a signal's listener is passed the signal's name, and a callback null
+   * @param {number} timeoutMs
    * @returns {Promise<void>}
    */
   #until(isOver, timeoutMs) {
@@ -152,7 +163,7 @@ export class MagpieClient {
         resolve();
       };
       const check = () => isOver() && end();
-      const timer = setTimeout(end, timeoutMs === null || isNaN(timeoutMs) ? TIMEOUT_MS : Math.min(timeoutMs, LONGEST_TIMER_MS));
+      const timer = setTimeout(end, timeoutMs);
       this.#waiters.add(check);
       check();
     });

@@ -17,6 +17,12 @@ const systemOffsetMs = () => Date.now() - nowMs();
 /** @type {(offsetMs: number, leastMs: number, mostMs: number, slackMs?: number) => boolean} */
 const fits = (offsetMs, leastMs, mostMs, slackMs = TOLERANCE_MS) => offsetMs >= leastMs - slackMs && offsetMs <= mostMs + slackMs;
 
+/**
+ * The best guess while no node may be there to ask.
+ * @param {ClusterClock | undefined} clock
+ */
+export const offsetBy = (clock) => clock?.offsetMs ?? systemOffsetMs();
+
 export class ClusterClock {
   #systemOffsetMs = systemOffsetMs();
   #heardAtMs;
@@ -71,6 +77,19 @@ export class ClusterClock {
   /** Clocks drift. And if the two have moved apart, the monotonic one may have stood still with the machine. */
   isStale() {
     return nowMs() >= this.#renewAtMs || Math.abs(systemOffsetMs() - this.#systemOffsetMs) > TOLERANCE_MS;
+  }
+
+  /**
+   * Gives each event its final date by the last greeting's clock, or else by the system's.
+   * If the system's clock has since gone further than the monotonic one, the host was suspended, unless that step only set the clock right.
+   * @param {ClusterClock | undefined} clock
+   * @param {Event[]} events
+   */
+  static date(clock, events) {
+    const aheadMs = clock ? Math.max(0, clock.#systemOffsetMs - clock.offsetMs) : 0;
+    for (const event of events) {
+      if (!clock || event.systemMs - aheadMs > event.recordedMs + clock.offsetMs + TOLERANCE_MS) event.timeMs ??= event.systemMs - aheadMs;
+    }
   }
 
   /**

@@ -20,19 +20,21 @@ const EVENTS_FOR_EACH_SPARED = 64;
 const NEAR_MS = 2 ** 50;
 
 /**
+ * A spooled batch is encoded anew for each try, so the same events without a list must give the same bytes in every release.
  * @param {Head} head
  * @param {number} backlog
  * @param {Event[]} events
  * @param {number} offsetMs turns the monotonic clock into the cluster's time
- * @param {NameList} held
+ * @param {NameList | undefined} held without one it asks for no list
  */
-export function encodeCoded(head, backlog, events, offsetMs, held) {
+export function encodeCoded(head, backlog, events, offsetMs, held, usesList = true) {
   const times = events.map((event) => event.timeMs ?? event.recordedMs + offsetMs);
   if (times.some((timeMs) => Math.abs(timeMs) >= NEAR_MS)) return encodeRows(head, events, offsetMs);
   // Without events it uses no list, so that it cannot be refused for one.
-  const used = events.length > 0 ? held : new NameList();
+  const used = held && usesList && events.length > 0 ? held : new NameList();
   const out = startBatch(CODED_FORM, head, 256 + 6 * events.length).unsigned(Math.min(backlog, 2 ** 31 - 1));
-  if (held.id === used.id) out.unsigned(1 + 2 * held.pieces);
+  if (!held) out.unsigned(0);
+  else if (held.id === used.id) out.unsigned(1 + 2 * held.pieces);
   else out.unsigned(2 + 2 * held.pieces).raw(held.id, "hex");
 
   // The most frequent is the first, and the home.

@@ -39,15 +39,19 @@ export interface Options {
   discoverNodes?: boolean | undefined;
   /** For every event, such as its version. */
   labels?: LabelValues | Labels | undefined;
+  /** A folder for events that have no receipt after two seconds, or at the close. This process or a later one sends them. Processes may share it. */
+  spool?: string | undefined;
+  /** The most that this source's files there may take. By default 1 GiB. */
+  spoolBytes?: number | undefined;
   /** Hears of losses and delays, each kind at most once in ten seconds. By default the console. */
   logger?: { warn(message: string): void } | undefined;
 }
 
-/** What became of a client's events. Each call to `record` is in exactly one of the first six counts. */
+/** What became of a client's events. Each call to `record` is in exactly one of the first six counts, or in `spooled`. */
 export interface Stats {
   /** Durable in the cluster. */
   saved: number;
-  /** Buffered, or sent and not yet answered. */
+  /** Only in memory: buffered, or sent and not yet answered. */
   pending: number;
   /** Never sent, because the buffer was full or the client closed. */
   dropped: number;
@@ -61,6 +65,8 @@ export interface Stats {
   redated: number;
   /** Labels and amounts that were left out, because they broke the rules or the cluster's upgrade is not finalized. */
   ignored: number;
+  /** On disk, and not yet answered. Events that other processes have left there enter the counts here. */
+  spooled: number;
   /** The events that will never get a receipt: those dropped, invalid, refused or unknown. */
   lost: number;
 }
@@ -85,6 +91,9 @@ export class MagpieClient {
 
   stats(): Stats;
 
-  /** Takes no more events, and waits up to `timeoutMs` (10,000) for receipts. What has none by then is `dropped` or `unknown`. */
+  /**
+   * Takes no more events, and waits up to `timeoutMs` (10,000) for receipts. What has none by then is `dropped` or `unknown`.
+   * With a spool it waits for two seconds at most, and leaves the rest `spooled`. It does not wait for the backlog.
+   */
   close(timeoutMs?: number): Promise<Stats>;
 }

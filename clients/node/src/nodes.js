@@ -4,14 +4,14 @@ import { nowMs } from "./clock.js";
 
 /** @import { Settings } from "./settings.js" */
 /** @import { Greeting } from "./wire.js" */
+/** @typedef {{cluster: string | undefined, generation: number}} ClusterPin shared by all of a client's connections */
 
 const SHUN_MS = 30_000;
 
 export class Nodes {
   #settings;
   #known;
-  #cluster;
-  #generation = 0;
+  #pin;
   /** @type {Map<string, number>} the earliest first */
   #shunnedUntilMs = new Map();
   /** @type {Set<string>} those that failed again while they were shunned */
@@ -20,11 +20,14 @@ export class Nodes {
   #preferred = [];
   current = "";
 
-  /** @param {Settings} settings */
-  constructor(settings) {
+  /**
+   * @param {Settings} settings
+   * @param {ClusterPin} pin
+   */
+  constructor(settings, pin) {
     this.#settings = settings;
     this.#known = settings.nodes;
-    this.#cluster = settings.cluster;
+    this.#pin = pin;
   }
 
   /** Any node in good standing, so that a dead node's clients spread out; else each in turn. */
@@ -40,10 +43,11 @@ export class Nodes {
    * @param {Greeting} greeting
    */
   greeted(greeting) {
-    this.#cluster ??= greeting.cluster;
-    if (greeting.cluster !== this.#cluster) throw new Error(`it belongs to another cluster than ${this.#cluster}`);
-    if (greeting.generation < this.#generation) throw new Error(`it does not know generation ${this.#generation} of the voters`);
-    this.#generation = greeting.generation;
+    const pin = this.#pin;
+    pin.cluster ??= greeting.cluster;
+    if (greeting.cluster !== pin.cluster) throw new Error(`it belongs to another cluster than ${pin.cluster}`);
+    if (greeting.generation < pin.generation) throw new Error(`it does not know generation ${pin.generation} of the voters`);
+    pin.generation = greeting.generation;
     this.#known = [...new Set([...this.#settings.nodes, ...this.#usable(greeting.nodes)])];
     this.#preferred = [];
   }

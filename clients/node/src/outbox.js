@@ -1,10 +1,20 @@
 // Holds each event until its fate is known, and counts the fates.
+import { nowMs } from "./clock.js";
 import { WITHDRAWN_LIST } from "./wire.js";
 
 /** @import { Stats } from "./index.js" */
 /** @import { Settings } from "./settings.js" */
+/** @import { SpoolFile } from "./spool-file.js" */
 /** @import { Answer, Event } from "./wire.js" */
 
+/**
+ * A batch's place in the spool. Only the keeper's jobs change it. With none of the first three set, it is still being written.
+ * @typedef {object} Copy
+ * @property {SpoolFile | undefined} file
+ * @property {boolean} hasFailed there is certainly no file
+ * @property {boolean} isTaken there may be one, which is not this process's
+ * @property {number} madeAtMs
+ */
 /**
  * @typedef {object} Batch
  * @property {Event[]} events
@@ -12,16 +22,31 @@ import { WITHDRAWN_LIST } from "./wire.js";
  * @property {number} position how many events were recorded before the first that it may hold
  * @property {number} [partOf] the number under which its events were first sent, and refused
  * @property {number} [droppedBefore] how many events were dropped just before its first
+ * @property {Copy | undefined} [copy]
  */
-/** @typedef {Batch & {frame: Buffer, listId: string, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
+/** @typedef {Batch & {frame: Buffer, listId: string, stampMs: number, attempts: number, sentAtMs: number, inFlight: boolean, parts?: Batch[]}} SentBatch */
 
 // With so few, no names can take a batch over the limits on bytes and regions.
 const BATCH_EVENTS = 4000;
 // Long labels make batches smaller. Beside its labels and its unit, an event takes at most the second.
 const BATCH_BYTES = 2_000_000;
 const EVENT_BYTES = 290;
+// Events that were spooled longer ago belong to windows that have closed.
+const RECENT_MS = 10_000;
 
-/** Events go from `buffer` to `ready` to `sent`. */
+/** @returns {Copy} */
+export const newCopy = () => ({ file: undefined, hasFailed: false, isTaken: false, madeAtMs: nowMs() });
+
+/** @type {(batch: Batch) => boolean} whether a file may hold its events */
+export const hasCopy = ({ copy }) => copy !== undefined && !copy.hasFailed;
+
+/** @param {Copy} copy */
+export const isRecent = (copy) => nowMs() - copy.madeAtMs < RECENT_MS;
+
+/** @param {Batch[]} batches */
+const eventsIn = (batches) => batches.reduce((sum, batch) => sum + batch.events.length, 0);
+
+/** Events go from `buffer` to `ready` to `sent`. A spool may evict them from `ready`. */
 export class Outbox {
   /** @type {Event[]} */
   buffer = [];
@@ -30,12 +55,18 @@ export class Outbox {
   /** @type {Map<number, SentBatch>} */
   sent = new Map();
   closed = false;
+  abandoned = false;
   accepted = 0;
   #seen = 0;
   /** @type {Map<number, number>} how many events were dropped at each place that no batch has passed. A place is the number accepted before */
   #drops = new Map();
+  /** @type {Set<Batch>} those that have been evicted, until the keeper has handed them to the backlog */
+  #evicting = new Set();
+  /** @type {{copy: Copy, events: number}[]} those that were evicted since the last batch was numbered */
+  #evicted = [];
   #settings;
-  #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0 };
+  /** Here `pending` is all that is in memory, and `spooled` only what is not. */
+  #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0, spooled: 0 };
 
   /** @param {Settings} settings */
   constructor(settings) {
@@ -73,7 +104,7 @@ export class Outbox {
    */
   ignore(fields, reason) {
     this.#counts.ignored += fields;
-    this.#settings.warn("sends events without a label or an amount", reason);
+    if (fields > 0) this.#settings.warn("sends events without a label or an amount", reason);
   }
 
   /**
@@ -82,12 +113,22 @@ export class Outbox {
    * @param {string} reason
    */
   stripDetails({ events }, reason) {
-    let fields = 0;
-    for (const event of events) {
-      if (event.details) fields += event.details.tuple.charCodeAt(0) + (event.details.unit === undefined ? 0 : 1);
-      event.details = undefined;
-    }
-    if (fields > 0) this.ignore(fields, reason);
+    this.ignore(detailCount(events), reason);
+    for (const event of events) event.details = undefined;
+  }
+
+  inMemory() {
+    return this.#counts.pending;
+  }
+
+  /** @returns {Batch[]} */
+  batches() {
+    return [...this.sent.values(), ...this.ready];
+  }
+
+  /** Whether a batch was evicted since the last one was numbered. */
+  isAtEviction() {
+    return this.#evicted.length > 0;
   }
 
   /** Whether events were dropped just after the last batch. */
@@ -101,7 +142,8 @@ export class Outbox {
    */
   backlog(first) {
     const inReady = this.ready.reduce((sum, batch) => sum + batch.events.length + (batch.droppedBefore ?? 0), 0);
-    return [...this.#drops.values()].reduce((sum, count) => sum + count, inReady - first.events.length + this.buffer.length);
+    const evicted = this.#evicted.reduce((sum, { copy, events }) => sum + (isRecent(copy) ? events : 0), 0);
+    return [...this.#drops.values()].reduce((sum, count) => sum + count, inReady - first.events.length + this.buffer.length + evicted);
   }
 
   /** The events since the last call, which must come before they are cut. */
@@ -127,6 +169,76 @@ export class Outbox {
   }
 
   /**
+   * Moves the first ready batch to `sent`.
+   * @param {number} sequence
+   * @param {SentBatch} batch
+   */
+  number(sequence, batch) {
+    this.ready.shift();
+    this.sent.set(sequence, batch);
+    this.#evicted = [];
+  }
+
+  /**
+   * For a batch that was never sent. Its drops have had their gap.
+   * @param {number} sequence
+   * @param {SentBatch} batch
+   */
+  unnumber(sequence, batch) {
+    this.sent.delete(sequence);
+    this.ready.unshift({ ...batch, droppedBefore: 0 });
+  }
+
+  /** Lets go of the first ready batch, which has a copy. */
+  evict() {
+    const batch = /** @type {Batch & {copy: Copy}} */ (this.ready.shift());
+    const { copy, events, droppedBefore = 0 } = batch;
+    this.#evicting.add(batch);
+    this.#counts.pending -= events.length;
+    this.#evicted = [...this.#evicted.filter((earlier) => isRecent(earlier.copy)), { copy, events: events.length }];
+    const [next] = this.ready;
+    const position = this.accepted - this.buffer.length;
+    if (next) next.droppedBefore = (next.droppedBefore ?? 0) + droppedBefore;
+    else if (droppedBefore > 0) this.#drops.set(position, (this.#drops.get(position) ?? 0) + droppedBefore);
+    return batch;
+  }
+
+  /**
+   * Counts an evicted batch, once no job is left for its copy.
+   * @param {Batch} batch
+   */
+  handOver(batch) {
+    if (!this.#evicting.delete(batch)) return;
+    this.adopt(batch.events.length);
+    if (!batch.copy?.file) this.settleSpooled(batch.events.length, hasCopy(batch) ? "unknown" : "dropped", "the spool has no file for them");
+  }
+
+  /** @param {number} events */
+  adopt(events) {
+    if (!this.abandoned) this.#counts.spooled += events;
+  }
+
+  /** @param {Answer} answer */
+  saveSpooled({ saved, redated }) {
+    if (this.abandoned) return;
+    this.#counts.spooled -= saved;
+    this.#counts.saved += saved;
+    this.#counts.redated += redated;
+  }
+
+  /**
+   * @param {number} lost
+   * @param {"dropped" | "refused" | "unknown"} fate
+   * @param {string} reason
+   */
+  settleSpooled(lost, fate, reason) {
+    if (this.abandoned || lost === 0) return;
+    this.#counts.spooled -= lost;
+    this.#counts[fate] += lost;
+    this.#settings.warn(`counts events as ${fate}`, `${lost} of them, since ${reason}`);
+  }
+
+  /**
    * Takes a final answer. Returns whether it leaves the fate of some events unknown.
    * @param {SentBatch} batch
    * @param {Answer} answer
@@ -135,7 +247,8 @@ export class Outbox {
     const [parts, fate] = remainder(batch, answer);
     const lost = batch.events.length - answer.saved - parts.flat().length;
     const { offsetMs, position, partOf = answer.sequence } = batch;
-    this.ready.push(...parts.map((events) => ({ events, offsetMs, position, partOf })));
+    batch.parts = parts.map((events) => ({ events, offsetMs, position, partOf, copy: hasCopy(batch) ? newCopy() : undefined }));
+    this.ready.push(...batch.parts);
     this.sent.delete(answer.sequence);
     this.#counts.saved += answer.saved;
     this.#counts.redated += answer.redated;
@@ -145,37 +258,47 @@ export class Outbox {
     return lost > 0 && fate === "unknown";
   }
 
-  /** How many events were accepted before the first that is pending. */
-  settled() {
-    const open = [...this.ready, ...this.sent.values()].filter((batch) => batch.events.length > 0);
+  /** How many events were accepted before the first that is in memory, or with `orSpooled` only there. */
+  settled(orSpooled = false) {
+    const open = this.batches().filter((batch) => batch.events.length > 0 && !(orSpooled && batch.copy?.file));
     return open.reduce((least, batch) => Math.min(least, batch.position), this.accepted - this.buffer.length);
   }
 
   /** Gives up on what is pending. */
   abandon() {
-    const { pending } = this.#counts;
-    const unanswered = [...this.sent.values()].reduce((sum, batch) => sum + batch.events.length, 0);
-    this.#counts.unknown += unanswered;
-    this.#counts.dropped += pending - unanswered;
-    this.#counts.pending = 0;
-    [this.buffer, this.ready, this.sent, this.closed] = [[], [], new Map(), true];
+    const { pending, spooled } = this.stats();
+    const inDoubt = eventsIn([...this.sent.values(), ...[...this.ready, ...this.#evicting].filter(hasCopy)].filter((batch) => !batch.copy?.file));
+    this.#counts.unknown += inDoubt;
+    this.#counts.dropped += pending - inDoubt;
+    [this.#counts.pending, this.#counts.spooled] = [0, spooled];
+    [this.buffer, this.ready, this.sent, this.#evicting, this.closed, this.abandoned] = [[], [], new Map(), new Set(), true, true];
     if (pending > 0) this.#settings.warn("has closed", `${pending} events have no receipt`);
   }
 
   /** @returns {Stats} */
   stats() {
     const counts = this.#counts;
-    return { ...counts, lost: counts.dropped + counts.invalid + counts.refused + counts.unknown };
+    const onDisk = eventsIn([...this.batches(), ...this.#evicting].filter((batch) => batch.copy?.file));
+    const pending = counts.pending + eventsIn([...this.#evicting]) - onDisk;
+    return { ...counts, pending, spooled: counts.spooled + onDisk, lost: counts.dropped + counts.invalid + counts.refused + counts.unknown };
   }
 }
 
 /**
+ * How many labels and amounts they have.
+ * @param {Event[]} events
+ */
+export function detailCount(events) {
+  return events.reduce((sum, { details }) => sum + (details ? details.tuple.charCodeAt(0) + (details.unit === undefined ? 0 : 1) : 0), 0);
+}
+
+/**
  * The unsaved events that are to go again under new numbers, and the fate of the other unsaved ones.
- * @param {SentBatch} batch
+ * @param {{events: Event[], attempts: number}} batch
  * @param {Answer} answer
  * @returns {[Event[][], "refused" | "unknown"]}
  */
-function remainder({ events, attempts }, answer) {
+export function remainder({ events, attempts }, answer) {
   if (answer.status === 200 || answer.withdrawn.length > 0) {
     const withdrawn = answer.withdrawn.flatMap((index) => events[index] ?? []);
     if (answer.saved + withdrawn.length !== events.length) throw new Error("it sent a receipt that does not fit its batch");

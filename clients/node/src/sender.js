@@ -1,21 +1,25 @@
 // Sends one session's batches until each is settled. None of its timers or sockets keeps the process alive.
-import { randomBytes, randomInt } from "node:crypto";
-import { nowMs } from "./clock.js";
+import { randomInt } from "node:crypto";
+import { ClusterClock, nowMs, offsetBy } from "./clock.js";
 import { encodeCoded } from "./coded.js";
 import { connect } from "./link.js";
-import { HeldList } from "./list.js";
+import { HeldList, NameList } from "./list.js";
 import { Nodes } from "./nodes.js";
+import { hasCopy, isRecent } from "./outbox.js";
 import { nextCutInMs } from "./rhythm.js";
+import { Spool } from "./spool.js";
+import { randomToken } from "./spool-file.js";
 import { Gaps, Watermark } from "./watermark.js";
-import { encodeRows, isCoded, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, WITHDRAWN_LIST } from "./wire.js";
+import { CODED_FORM, encodeRows, isCoded, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, ROWS_FORM, SESSION, SPOOL_SESSION, WITHDRAWN_LIST } from "./wire.js";
 
-/** @import { ClusterClock } from "./clock.js" */
 /** @import { Link } from "./link.js" */
 /** @import { Outbox, SentBatch } from "./outbox.js" */
 /** @import { Settings } from "./settings.js" */
 /** @import { Answer, Greeting } from "./wire.js" */
 
 const MAX_UNSETTLED = 16;
+// Of batches that have a file. A numbered one cannot be evicted.
+const MAX_UNSETTLED_COPIES = 4;
 // A node that holds a batch says so at least five times a second, unless it has announced a longer silence. Each timeout doubles the next.
 const MIN_TIMEOUT_MS = 400;
 const MAX_CONNECT_TIMEOUT_MS = 3_200;
@@ -36,7 +40,7 @@ export class Sender {
   #outbox;
   #onProgress;
   #nodes;
-  #session = `stamped:raw:${randomBytes(8).toString("hex")}`;
+  #session;
   #sequence = 0;
   #vagueGreetings = 0;
   #leaving = false;
@@ -82,7 +86,10 @@ export class Sender {
     this.#settings = settings;
     this.#outbox = outbox;
     this.#onProgress = onProgress;
-    this.#nodes = new Nodes(settings);
+    const [pin, session] = [{ cluster: settings.cluster, generation: 0 }, randomToken()];
+    this.#nodes = new Nodes(settings, pin);
+    this.#session = (settings.spool ? SPOOL_SESSION : SESSION) + session;
+    this.spool = settings.spool ? new Spool(settings.spool, settings, pin, session, outbox, () => this.wake()) : undefined;
   }
 
   /** Does what is due once the event loop has read its sockets. Timeouts go by the time before that, so that a stall of this process is not held against a node. */
@@ -95,7 +102,9 @@ export class Sender {
       if (this.#stopped) return;
       clearTimeout(this.#timer);
       try {
-        const dueAtMs = this.#advance();
+        const unused = this.spool?.endNaming();
+        if (unused !== undefined) this.#gaps.addSpooled(unused);
+        const dueAtMs = Math.min(this.#advance(), this.#advanceSpool());
         this.#timer = setTimeout(() => this.wake(), Math.max(0, dueAtMs - nowMs())).unref();
       } catch (failure) {
         this.#broke(failure);
@@ -109,15 +118,20 @@ export class Sender {
     if (this.#outbox.accepted > 0) this.wake();
   }
 
-  /** Sends what is left, with the last watermark. */
-  leave() {
+  /**
+   * Sends what is left, with the last watermark.
+   * @param {number} timeoutMs
+   */
+  leave(timeoutMs) {
     this.#leaving = true;
+    this.spool?.closeWithin(timeoutMs);
     this.sendNow();
   }
 
   /** Unless the client is closed, has windows wait for this session again. */
   stay() {
     this.#leaving = this.#outbox.closed;
+    if (!this.#leaving) this.spool?.stayOpen();
     if (this.#leaving || this.#sentWatermarkMs !== LAST_WATERMARK) return;
     this.#sentWatermarkMs = NO_WATERMARK;
     this.sendNow();
@@ -126,7 +140,8 @@ export class Sender {
   /** Without the last watermark, the cluster takes the client for one that was killed, and marks windows. */
   isDone() {
     const hasLeft = this.#sequence === 0 || (this.#sentWatermarkMs === LAST_WATERMARK && this.#outbox.sent.size === 0);
-    return (hasLeft || nowMs() - (this.#troubleSinceMs ?? Infinity) >= OUTAGE_MS) && this.#outbox.stats().pending === 0;
+    const givesUp = nowMs() - (this.#troubleSinceMs ?? Infinity) >= OUTAGE_MS || (this.spool?.isOverdue() ?? false);
+    return ((hasLeft && this.#outbox.inMemory() === 0) || givesUp) && this.#outbox.stats().pending === 0;
   }
 
   stop() {
@@ -148,6 +163,17 @@ export class Sender {
       throw new Error("it did not greet");
     }
     return this.#heardAtMs + this.#connectTimeoutMs;
+  }
+
+  #advanceSpool() {
+    return this.spool?.advance(() => this.#cutBuffer(), this.#link && this.#nodes.current, this.#troubleSinceMs !== undefined) ?? Infinity;
+  }
+
+  /** For the spool, which needs final dates. */
+  #cutBuffer() {
+    const [outbox, offsetMs] = [this.#outbox, offsetBy(this.#lastClock)];
+    this.#watermark.note(outbox.takeUnseen(), offsetMs);
+    while (outbox.buffer.length > 0) ClusterClock.date(this.#lastClock, outbox.cut(offsetMs).events);
   }
 
   #connect() {
@@ -257,25 +283,34 @@ export class Sender {
   #send(link) {
     const outbox = this.#outbox;
     for (const unanswered of outbox.sent.values()) {
-      if (!unanswered.inFlight && this.#maySend()) this.#transmit(link, unanswered);
+      if (!unanswered.inFlight && this.#maySend() && !this.spool?.holds(unanswered)) this.#transmit(link, unanswered);
     }
-    const batch = this.#maySend() && this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED && (outbox.ready[0] ?? this.#cut(link));
+    const batch = this.#maySend() && this.#mayNumber() && (outbox.ready[0] ?? this.#cut(link));
     if (!batch) return;
     if (batch.droppedBefore) this.#gaps.add(this.#sequence++);
+    else if (outbox.isAtEviction()) this.#gaps.addSpooled(this.#sequence++);
     // No watermark may pass events that are yet to be sent, or dropped ones that are yet to be left a gap.
     const watermarkMs = outbox.ready.length > 1 || outbox.isAtDrop() ? NO_WATERMARK : this.#watermarkMs(link);
     const stampMs = nowMs() + link.clock.offsetMs;
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
+    // A later process has no list.
+    const usesList = !hasCopy(batch);
     // Every try has these bytes, whatever a later greeting offers.
-    const frame = this.#sendsCoded ? encodeCoded(head, outbox.backlog(batch), batch.events, batch.offsetMs, this.#list.names) : encodeRows(head, batch.events, batch.offsetMs);
+    const frame = this.#sendsCoded ? encodeCoded(head, outbox.backlog(batch), batch.events, batch.offsetMs, this.#list.names, usesList) : encodeRows(head, batch.events, batch.offsetMs);
     if (!isCoded(frame)) outbox.stripDetails(batch, this.#sendsCoded ? "a time in their batch is absurd" : "the cluster's upgrade is not finalized");
-    const sent = { ...batch, frame, listId: this.#list.names.id, attempts: 0, sentAtMs: 0, inFlight: false };
-    outbox.ready.shift();
+    const sent = { ...batch, frame, listId: (usesList ? this.#list.names : new NameList()).id, stampMs, attempts: 0, sentAtMs: 0, inFlight: false };
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
-    outbox.sent.set(this.#sequence++, sent);
+    outbox.number(this.#sequence++, sent);
     [this.#sentWatermarkMs, this.#watermarkDue] = [watermarkMs, false];
-    this.#transmit(link, sent);
+    if (hasCopy(sent)) this.spool?.name(sent, head.sequence, isCoded(frame) ? CODED_FORM : ROWS_FORM);
+    else this.#transmit(link, sent);
     this.wake();
+  }
+
+  #mayNumber() {
+    const { ready: [next], sent } = this.#outbox;
+    if (this.spool?.isNaming() || (next && hasCopy(next) && [...sent.values()].filter(hasCopy).length >= MAX_UNSETTLED_COPIES)) return false;
+    return this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED;
   }
 
   /** A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none. */
@@ -286,6 +321,7 @@ export class Sender {
   /** @param {Link} link */
   #cut(link) {
     const outbox = this.#outbox;
+    if (this.spool && this.#leaving && outbox.inMemory() === 0 && outbox.sent.size === 0 && this.#sentWatermarkMs !== LAST_WATERMARK) this.#watermarkDue = true;
     if (outbox.buffer.length < outbox.batchEvents) {
       // Without events, or each refusal would bring about the next.
       if (!this.#cutDue) return this.#watermarkDue ? outbox.cut(link.clock.offsetMs, 0) : undefined;
@@ -306,7 +342,8 @@ export class Sender {
   #watermarkMs(link) {
     const [oldest] = this.#outbox.buffer;
     const { offsetMs } = link.clock;
-    if (this.#leaving && !oldest) return LAST_WATERMARK;
+    // With a spool it also says that no retry will come, so it waits until all else is settled.
+    if (this.#leaving && !oldest && !(this.spool && this.#outbox.inMemory() > 0)) return LAST_WATERMARK;
     this.#watermark.note(this.#outbox.takeUnseen(), offsetMs);
     return oldest ? this.#watermark.before(oldest.recordedMs, offsetMs) : this.#watermark.afterAll(nowMs(), offsetMs);
   }
@@ -352,6 +389,9 @@ export class Sender {
     }
     if (answer.sequence === this.#oldestUnanswered()) this.#advancedAtMs = nowMs();
     if (this.#outbox.settle(batch, answer)) this.#gaps.add(answer.sequence);
+    this.spool?.settled(batch);
+    // The windows of the older batches have closed, so live events go first.
+    if (answer.redated > 0 && answer.redated === batch.events.length) this.spool?.evictWhile((copy) => !isRecent(copy));
     this.#troubleSinceMs = undefined;
     this.#connectTimeoutMs = MIN_TIMEOUT_MS;
     this.#silenceMs = Math.max((this.#silenceMs * 3) >> 2, MIN_TIMEOUT_MS);

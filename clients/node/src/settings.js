@@ -12,19 +12,23 @@ const WARNING_GAP_MS = 10_000;
 
 /** @param {Options} options */
 export function settingsOf(options) {
-  const { source, urls, cluster, ca, token, tokenFile, maxPending = 200_000, batchIntervalMs = 500, discoverNodes = true, labels, logger = console, ...others } = options;
+  const { source, urls, cluster, ca, token, tokenFile, maxPending = 200_000, batchIntervalMs = 500, discoverNodes = true, labels, logger = console, ...more } = options;
+  const { spool, spoolBytes = 2 ** 30, ...others } = more;
   for (const name of Object.keys(others)) throw new TypeError(`there is no option ${name}`);
   checkName("source", source);
   const nodes = [urls ?? []].flat().map(parseUrl);
   const schemes = new Set(nodes.map((node) => node.protocol));
   if (schemes.size !== 1) throw new TypeError("a client needs the URL of at least one node, and all must be http or all https");
-  for (const [name, value] of Object.entries({ maxPending, batchIntervalMs })) {
+  for (const [name, value] of Object.entries({ maxPending, batchIntervalMs, spoolBytes })) {
     if (!Number.isSafeInteger(value) || value < 1) throw new RangeError(`${name} must be a whole number above zero`);
   }
   if (typeof logger?.warn !== "function") throw new TypeError("logger must have a method warn");
   const credentials = schemes.has("https:") ? credentialsOf(ca, token, tokenFile) : undefined;
   credentials?.();
-  return { source, nodes: nodes.map((node) => node.origin), cluster, credentials, maxPending, batchIntervalMs, discoverNodes, labels, warn: warner(source, logger) };
+  return {
+    source, nodes: nodes.map((node) => node.origin), cluster, credentials, maxPending, batchIntervalMs, discoverNodes, labels,
+    spool: spool ? resolve(spool) : undefined, spoolBytes, warn: warner(source, logger),
+  };
 }
 
 /**

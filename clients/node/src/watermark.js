@@ -101,12 +101,22 @@ export class Gaps {
   #first = Infinity;
   #last = 0;
   #closeAtMs = Infinity;
+  /** @type {number[]} */
+  #spooled = [];
 
   /** @param {number} sequence */
   add(sequence) {
     this.#first = Math.min(this.#first, sequence);
     this.#last = Math.max(this.#last, sequence);
     this.#closeAtMs = Infinity;
+  }
+
+  /**
+   * For events that will come later. It is open only until the batch after it is answered.
+   * @param {number} sequence
+   */
+  addSpooled(sequence) {
+    this.#spooled.push(sequence);
   }
 
   /**
@@ -118,6 +128,7 @@ export class Gaps {
   limit(oldestUnanswered, sequence, atMs) {
     if (this.#closeAtMs === Infinity && oldestUnanswered > this.#last + 1) this.#closeAtMs = atMs + GAP_OPEN_MS;
     if (atMs >= this.#closeAtMs) this.#first = Infinity;
-    return Math.min(oldestUnanswered, Math.max(this.#first, sequence - REMEMBERED + 1));
+    this.#spooled = this.#spooled.filter((gap) => oldestUnanswered <= gap + 1);
+    return Math.min(oldestUnanswered, ...this.#spooled, Math.max(this.#first, sequence - REMEMBERED + 1));
   }
 }

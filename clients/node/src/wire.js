@@ -8,14 +8,19 @@ export const MAX_NAME_BYTES = 128;
 export const LATENCY_LIMIT_US = 2 ** 40;
 export const NO_SEQUENCE = -1;
 export const NO_WATERMARK = -Infinity;
+/** In place of a watermark: the batch comes from the backlog, and says nothing of its sender. It stands for -2^63 + 1. */
+export const FROM_SPOOL = -(2 ** 63);
 export const LAST_WATERMARK = Infinity;
+export const ROWS_FORM = 3;
 export const CODED_FORM = 6;
 export const FAILED = 2;
 export const NO_LABELS = "\0";
 export const WITHDRAWN_LIST = "withdrawn_list";
+export const SESSION = "stamped:raw:";
+/** The cluster remembers such a session's unsettled batches for a day. */
+export const SPOOL_SESSION = "stamped:raw:spool:";
 
 const MAX_REPLY_BYTES = 1 << 20;
-const ROWS_FORM = 3;
 
 /**
  * @typedef {object} Event
@@ -58,6 +63,7 @@ export function startBatch(form, head, expectedBytes) {
   const out = new FrameWriter(expectedBytes);
   out.unsigned(form).text(head.source).text(head.session).unsigned(head.sequence).unsigned(head.settledBelow).signed(head.stampMs);
   const { watermarkMs } = head;
+  if (watermarkMs === FROM_SPOOL) return out.large(1n - 2n ** 63n);
   return Number.isFinite(watermarkMs) ? out.signed(watermarkMs) : out.large(watermarkMs === LAST_WATERMARK ? 2n ** 63n - 1n : -(2n ** 63n));
 }
 
@@ -86,6 +92,19 @@ export function encodeRows(head, events, offsetMs) {
     for (const event of events) out.unsigned(event.failed ? FAILED : 0);
   }
   return out.frame();
+}
+
+/**
+ * The same batch with another head, and no backlog.
+ * @param {Head} head
+ * @param {Buffer} frame
+ */
+export function withHead(head, frame) {
+  const reader = new Reader(frame.subarray(4));
+  const [form] = [reader.unsigned(), reader.sized(), reader.sized()];
+  reader.list(() => reader.unsigned(), form === CODED_FORM ? 5 : 4);
+  const out = startBatch(form, head, frame.length + 16);
+  return (form === CODED_FORM ? out.unsigned(0) : out).raw(reader.rest().toString("latin1"), "latin1").frame();
 }
 
 /** @param {Buffer} frame of a batch, whose form follows its length */

@@ -10,7 +10,7 @@ import { MagpieClient } from "magpie-client";
 const port = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
 await once(port, "listening");
 const urls = `http://127.0.0.1:${port.unref().address().port}`;
-const NONE = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0, lost: 0 };
+const NONE = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0, spooled: 0, lost: 0 };
 
 test("labels and amounts of the wrong type are counted, and cost no event", async () => {
   const client = new MagpieClient({ source: "api-17", urls, logger: { warn: () => {} } });

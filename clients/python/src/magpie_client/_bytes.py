@@ -58,6 +58,9 @@ class Reader:
             raise ConnectionError("it sent a reply that ends too soon")
         return self._payload[self._at - count:self._at]
 
+    def rest(self) -> bytes:
+        return self.take(len(self._payload) - self._at)
+
     def unsigned(self) -> int:
         value = 0
         for shift in range(0, 64, 7):

@@ -6,6 +6,7 @@ import os
 import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
 
 from . import _uwsgi
 from ._courier import Courier
@@ -42,6 +43,8 @@ class Client:
         batch_interval: The seconds between batches. One also goes at each window's end.
         discover_nodes: With False, only the given URLs are used, as behind a load balancer.
         labels: For every event, such as its version. As in `record`, a bad one is left out.
+        spool: A folder for events that have no receipt after two seconds, or at the close. This process or a later one sends them. Processes may share it.
+        spool_bytes: The most that this source's files there may take.
 
     Raises:
         ValueError: If a setting is wrong, or a file cannot be read.
@@ -60,6 +63,8 @@ class Client:
         batch_interval: float = 0.5,
         discover_nodes: bool = True,
         labels: Mapping[str, Value] | Labels | None = None,
+        spool: FilePath | None = None,
+        spool_bytes: int = 1 << 30,
     ) -> None:
         _name("source", source)
         nodes = [parse_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
@@ -69,9 +74,15 @@ class Client:
             raise ValueError("max_pending must be a whole number above zero")
         if not isinstance(batch_interval, (int, float)) or not 0.001 <= batch_interval <= 86_400:
             raise ValueError("batch_interval must be 0.001 to 86400 seconds")
+        if not isinstance(spool_bytes, int) or spool_bytes < 1:
+            raise ValueError("spool_bytes must be a whole number above zero")
         credentials = Credentials(ca, token, token_file) if nodes[0].scheme == "https" else None
-        settings = Settings(source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes, LabelCache(labels))
+        settings = Settings(
+            source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes, LabelCache(labels), Path(spool).absolute() if spool else None, spool_bytes)
         self._register(uuid.uuid4(), settings, ClusterPin(cluster), False)
+        # uWSGI forks without Python's hooks, so there the first event starts all threads.
+        if spool and not _uwsgi.is_server and (own := self._sender().spool):
+            own.start_if_shared()
 
     def _register(self, key: uuid.UUID, settings: Settings, pin: ClusterPin, closed: bool) -> "Client":
         """Returns the client that this process has under the key, which may be an earlier one."""
@@ -157,7 +168,10 @@ class Client:
         return courier.stats_with(sender.outbox.stats()) if courier else sender.outbox.stats()
 
     def close(self, timeout: float | None = _TIMEOUT) -> Stats:
-        """Takes no more events, and waits up to `timeout` seconds for receipts. What has none by then is `dropped` or `unknown`."""
+        """Takes no more events, and waits up to `timeout` seconds for receipts. What has none by then is `dropped` or `unknown`.
+
+        With a spool it waits for two seconds at most, and leaves the rest `spooled`. It does not wait for the backlog.
+        """
         self._closed = True
         sender = self._sender()
         sender.begin_close()
@@ -217,7 +231,8 @@ def _flush_all() -> Callable[[], None]:
         sender.send_now()
     deadline = time.monotonic() + _TIMEOUT
     for sender in filter(Sender.has_thread, senders):
-        sender.outbox.await_settled(max(0, deadline - time.monotonic()))
+        wait = sender.outbox.await_settled_or_spooled if sender.spool else sender.outbox.await_settled
+        wait(max(0, deadline - time.monotonic()))
         # Logging has shut down by the time that they close.
         if time.monotonic() >= deadline and (pending := sender.outbox.stats().pending):
             sender.log.warn("has run out of time at the exit, with %d events that have no receipt", pending)

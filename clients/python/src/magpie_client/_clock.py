@@ -24,6 +24,24 @@ def _fits(offset_ms: int, least_ms: int, most_ms: int, slack_ms: int = _TOLERANC
     return least_ms - slack_ms <= offset_ms <= most_ms + slack_ms
 
 
+def offset_by(clock: "ClusterClock | None") -> int:
+    """The best guess while no node may be there to ask."""
+    return clock.offset_ms if clock else _system_offset_ms()
+
+
+def dated_by(clock: "ClusterClock | None", events: list[Event]) -> list[Event]:
+    """Gives each event its final date by the last greeting's clock, or else by the system's.
+
+    If the system's clock has since gone further than the monotonic one, the host was suspended, unless that step only set the clock right.
+    """
+    if not clock:
+        return [event if event[1] is not None else (event[0], event[6], *event[2:]) for event in events]
+    ahead_ms = max(0, clock._system_offset_ms - clock.offset_ms)
+    return [
+        event if event[1] is not None or event[6] - ahead_ms <= event[0] + clock.offset_ms + _TOLERANCE_MS else (event[0], event[6] - ahead_ms, *event[2:])
+        for event in events]
+
+
 class ClusterClock:
     def __init__(self, time_ms: int, asked_at_ms: int, heard_at_ms: int, former: "ClusterClock | None") -> None:
         """A node read `time_ms` between the two other times.

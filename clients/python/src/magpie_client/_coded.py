@@ -25,32 +25,38 @@ _HEX_DIGITS = re.compile(b"[0-9a-f]*")
 _CLASSES = "   0123456789abcdef"
 
 
-def encode_coded(events: list[Event], offset_ms: int, held: NameList) -> bytes:
-    """All that follows the backlog. The offset turns the monotonic clock into the cluster's time."""
+def encode_coded(events: list[Event], offset_ms: int, held: NameList | None, *, uses_list: bool = True) -> bytes:
+    """All that follows the backlog. The offset turns the monotonic clock into the cluster's time. Without `held` it asks for no list.
+
+    A spooled batch is encoded anew for each try, so the same events without a list must give the same bytes in every release.
+    """
+    # Without events it uses no list, so that it cannot be refused for one.
+    used = held if held and uses_list and events else NameList()
     if not events:
-        # It uses no list, so that it cannot be refused for one.
-        return _progress(held, NameList()) + unsigned(0) + unsigned(0) + NameList().id
+        return _progress(held, used) + unsigned(0) + unsigned(0) + used.id
     recorded, given, merchants, regions, latencies, failed, _, details = zip(*events, strict=True)
     times = [recorded_ms + offset_ms if time_ms is None else time_ms for recorded_ms, time_ms in zip(recorded, given, strict=True)]
     # The most frequent is the first, and the home.
     indexes = {region: index for index, (region, _) in enumerate(Counter(regions).most_common())}
     least_us = min(latencies)
-    options, described = _details(details, held.tuples) if any(details) else (0, b"")
+    options, described = _details(details, used.tuples) if any(details) else (0, b"")
     return b"".join([
-        _progress(held, held),
+        _progress(held, used),
         unsigned(len(indexes)),
-        *(unsigned(held.regions[region] + 1) if region in held.regions else unsigned(0) + sized(region) for region in indexes),
+        *(unsigned(used.regions[region] + 1) if region in used.regions else unsigned(0) + sized(region) for region in indexes),
         unsigned(len(events)),
         _times(times, options),
         unsigned(least_us), _rice([latency_us - least_us for latency_us in latencies]),
         unsigned(0), _sparse([indexes[region] for region in regions], (len(indexes) - 1).bit_length()),
         _sparse([FAILED * has_failed for has_failed in failed], _FLAG_BITS),
-        *_merchants(merchants, held.merchants),
+        *_merchants(merchants, used.merchants),
         described,
-        held.id])
+        used.id])
 
 
-def _progress(held: NameList, used: NameList) -> bytes:
+def _progress(held: NameList | None, used: NameList) -> bytes:
+    if held is None:
+        return unsigned(0)
     return unsigned(1 + 2 * held.pieces) if held.id == used.id else unsigned(2 + 2 * held.pieces) + held.id
 
 

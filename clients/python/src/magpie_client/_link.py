@@ -71,8 +71,15 @@ class Link:
             except _WOULD_BLOCK:
                 return
 
+    def await_ready(self, until_ms: int) -> None:
+        """Until there is something to read, or room to write."""
+        with _Selector() as selector:
+            selector.register(self.socket, selectors.EVENT_READ | (selectors.EVENT_WRITE if self.unwritten else 0))
+            selector.select((until_ms - now_ms()) / 1000)
+        end_if_forked(self._pid)
+
     def _send(self) -> None:
-        _end_if_forked(self._pid)
+        end_if_forked(self._pid)
         self.unwritten[0] = self.unwritten[0][self.socket.send(self.unwritten[0]):]
         if not self.unwritten[0]:
             self.unwritten.popleft()
@@ -95,7 +102,7 @@ class Link:
                 selector.register(self.socket, selectors.EVENT_WRITE if writes else selectors.EVENT_READ)
                 if not selector.select((until_ms - now_ms()) / 1000):
                     raise TimeoutError("it did not greet")
-            _end_if_forked(self._pid)
+            end_if_forked(self._pid)
 
     def close(self) -> None:
         # A forked child may hold the socket too, so closing it would not end the connection.
@@ -124,7 +131,7 @@ class Waiter:
             if link:
                 selector.register(link.socket, selectors.EVENT_READ | (selectors.EVENT_WRITE if link.unwritten else 0))
             ready = selector.select((until_ms - now_ms()) / 1000)
-        _end_if_forked(self._pid)
+        end_if_forked(self._pid)
         if any(key.fileobj is self._reader for key, _ in ready):
             self._reader.recv(4096)
 
@@ -151,7 +158,7 @@ def _dial(node: Address, timeout_ms: int) -> socket.socket:
     raise failure
 
 
-def _end_if_forked(pid: int) -> None:
+def end_if_forked(pid: int) -> None:
     """Under gevent the sending thread is a greenlet, which lives on in a forked child."""
     if os.getpid() != pid:
         raise SystemExit

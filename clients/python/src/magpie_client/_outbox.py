@@ -2,9 +2,11 @@
 
 import threading
 from collections import Counter, deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from ._clock import now_ms
 from ._log import Log
+from ._spool_file import SpoolFile
 from ._wire import WITHDRAWN_LIST, Answer, Event
 
 # With so few, no names can take a batch over the limits on bytes and regions.
@@ -12,16 +14,18 @@ _BATCH_EVENTS = 4000
 # Long labels make batches smaller. Beside its labels and its unit, an event takes at most the second.
 _BATCH_BYTES = 2_000_000
 _EVENT_BYTES = 290
+# Events that were spooled longer ago belong to windows that have closed.
+_RECENT_MS = 10_000
 
 
 @dataclass(frozen=True)
 class Stats:
-    """What became of this process's events. Each call to `record` is in exactly one of the first six counts."""
+    """What became of this process's events. Each call to `record` is in exactly one of the first six counts, or in `spooled`."""
 
     saved: int = 0
     """Durable in the cluster."""
     pending: int = 0
-    """Buffered, or sent and not yet answered."""
+    """Only in memory: buffered, or sent and not yet answered."""
     dropped: int = 0
     """Never sent, because the buffer was full or the client closed."""
     invalid: int = 0
@@ -34,6 +38,8 @@ class Stats:
     """The saved events that count in another window than their own."""
     ignored: int = 0
     """Labels and amounts that were left out, because they broke the rules or the cluster's upgrade is not finalized."""
+    spooled: int = 0
+    """On disk, and not yet answered. Events that other processes have left there enter the counts here."""
 
     @property
     def lost(self) -> int:
@@ -42,6 +48,19 @@ class Stats:
 
 
 @dataclass
+class Copy:
+    """A batch's place in the spool. Only the keeper's thread changes it. With none of the first three set, it is still being written."""
+
+    file: SpoolFile | None = None
+    has_failed: bool = False  # there is certainly no file
+    is_taken: bool = False  # there may be one, which is not this process's
+    made_at_ms: int = field(default_factory=now_ms)
+
+    def is_recent(self) -> bool:
+        return now_ms() - self.made_at_ms < _RECENT_MS
+
+
+@dataclass(eq=False)
 class Batch:
     events: list[Event]
     offset_ms: int
@@ -53,10 +72,20 @@ class Batch:
     attempts: int = 0
     sent_at_ms: int = 0
     in_flight: bool = False
+    stamp_ms: int = 0
+    copy: Copy | None = None
+    parts: list["Batch"] = field(default_factory=list)  # what its final answer left to send again
+
+    def has_copy(self) -> bool:
+        """Whether a file may hold its events."""
+        return self.copy is not None and not self.copy.has_failed
+
+    def is_on_disk(self) -> bool:
+        return self.copy is not None and self.copy.file is not None
 
 
 class Outbox:
-    """Events go from `buffer` to `ready` to `sent`. Only the sending thread moves them.
+    """Events go from `buffer` to `ready` to `sent`. Only the sending thread moves them. A spool may evict them from `ready`.
 
     Adding is one atomic append, without a lock. So it cannot wait for the sender, deadlock in a
     signal handler, or be left half done by a KeyboardInterrupt.
@@ -79,6 +108,11 @@ class Outbox:
         # How many events were dropped at each place that no batch has passed. A place is the number taken before.
         self._drops: Counter[int] = Counter()
         self._counts: Counter[str] = Counter()
+        # Batches that have been evicted, until the keeper's thread has handed them to the backlog.
+        self._evicting: set[Batch] = set()
+        # The copies and sizes of those that were evicted since the last batch was numbered.
+        self._evicted: deque[tuple[Copy, int]] = deque()
+        self._final_places: tuple[int, int] | None = None
         self._changed = threading.Condition()
 
     def add(self, event: Event) -> bool:
@@ -106,7 +140,15 @@ class Outbox:
         """The events that wait behind the first ready batch, and those that were dropped since the batch before it."""
         with self._changed:
             in_ready = sum(len(batch.events) + batch.dropped_before for batch in self.ready)
-            return in_ready - len(first.events) + len(self.buffer) + sum(self._drops.values())
+            evicted = sum(events for copy, events in self._evicted if copy.is_recent())
+            return in_ready - len(first.events) + len(self.buffer) + sum(self._drops.values()) + evicted
+
+    def in_memory(self) -> int:
+        return len(self.buffer) + self._batched_events
+
+    def is_at_eviction(self) -> bool:
+        """Whether a batch was evicted since the last one was numbered."""
+        return bool(self._evicted)
 
     def is_all_in_flight(self) -> bool:
         with self._changed:
@@ -130,7 +172,7 @@ class Outbox:
 
     def strip_details(self, batch: Batch) -> None:
         """For a form that has no place for labels and amounts."""
-        if fields := sum(details[0][0] + (details[2] is not None) for event in batch.events if (details := event[7])):
+        if fields := detail_count(batch.events):
             batch.events = [(*event[:7], None) for event in batch.events]
             self.ignore(fields, "the cluster's upgrade is not finalized")
 
@@ -155,18 +197,75 @@ class Outbox:
         with self._changed:
             if not self.abandoned:
                 self.sent[sequence] = self.ready.popleft()
+                self._evicted.clear()
             return not self.abandoned
+
+    def unnumber(self, sequence: int) -> None:
+        """For a batch that was never sent. Its drops have had their gap."""
+        with self._changed:
+            self.sent[sequence].dropped_before = 0
+            self.ready.appendleft(self.sent.pop(sequence))
+
+    def evict(self) -> Batch | None:
+        """Lets go of the first ready batch, which has a copy."""
+        with self._changed:
+            if self.abandoned:
+                return None
+            batch = self.ready.popleft()
+            assert batch.copy
+            self._evicting.add(batch)
+            self._batched_events -= len(batch.events)
+            while self._evicted and not self._evicted[0][0].is_recent():
+                self._evicted.popleft()
+            self._evicted.append((batch.copy, len(batch.events)))
+            if self.ready:
+                self.ready[0].dropped_before += batch.dropped_before
+            elif batch.dropped_before:
+                self._drops[self._cut_events] += batch.dropped_before
+            return batch
+
+    def hand_over(self, batch: Batch) -> None:
+        """Counts an evicted batch, once no job is left for its copy."""
+        fate = "spooled" if batch.is_on_disk() else "unknown" if batch.has_copy() else "dropped"
+        with self._changed:
+            if self.abandoned:
+                return
+            self._evicting.remove(batch)
+            self._counts[fate] += len(batch.events)
+        if fate != "spooled":
+            self._log.warn("counts %d events as %s: %s", len(batch.events), fate, "the spool has no file for them")
+
+    def adopt(self, events: int) -> None:
+        self._add_counts({"spooled": events})
+
+    def save_spooled(self, answer: Answer) -> None:
+        self._add_counts({"spooled": -answer.saved, "saved": answer.saved, "redated": answer.redated})
+
+    def settle_spooled(self, lost: int, fate: str, reason: object) -> None:
+        if lost:
+            self._add_counts({"spooled": -lost, fate: lost})
+            self._log.warn("counts %d events as %s: %s", lost, fate, reason)
+
+    def _add_counts(self, changes: dict[str, int]) -> None:
+        with self._changed:
+            if not self.abandoned:
+                self._counts.update(changes)
+
+    def notify(self) -> None:
+        with self._changed:
+            self._changed.notify_all()
 
     def settle(self, answer: Answer) -> bool:
         """Takes a final answer. Returns whether it leaves the fate of some events unknown."""
         batch = self.sent[answer.sequence]
-        parts, fate = _remainder(batch, answer)
+        parts, fate = remainder(batch.events, batch.attempts, answer)
         lost = len(batch.events) - answer.saved - sum(map(len, parts))
         with self._changed:
             if self.abandoned:
                 return False
             part_of = answer.sequence if batch.part_of is None else batch.part_of
-            self.ready.extend([Batch(part, batch.offset_ms, batch.position, part_of) for part in parts])
+            batch.parts = [Batch(part, batch.offset_ms, batch.position, part_of, copy=Copy() if batch.has_copy() else None) for part in parts]
+            self.ready.extend(batch.parts)
             del self.sent[answer.sequence]
             self._counts.update({"saved": answer.saved, "redated": answer.redated, fate: lost})
             self._batched_events -= answer.saved + lost
@@ -177,9 +276,15 @@ class Outbox:
 
     def await_settled(self, timeout: float | None) -> None:
         """Waits for the events that are here now."""
+        self._await(timeout, or_spooled=False)
+
+    def await_settled_or_spooled(self, timeout: float | None) -> None:
+        self._await(timeout, or_spooled=True)
+
+    def _await(self, timeout: float | None, *, or_spooled: bool) -> None:
         with self._changed:
             end = self._cut_events + len(self.buffer)
-            self._changed.wait_for(lambda: self.abandoned or self._settled_events() >= end, timeout)
+            self._changed.wait_for(lambda: self.abandoned or self._settled_events(or_spooled) >= end, timeout)
 
     def note_senders_end(self) -> None:
         with self._changed:
@@ -195,6 +300,7 @@ class Outbox:
         """Gives up on what is pending. The counts are then final, even if the sending thread is stuck."""
         with self._changed:
             pending = self.stats().pending
+            self._final_places = self._places()
             self.closed = self.abandoned = True
             self._changed.notify_all()
         if pending:
@@ -203,21 +309,35 @@ class Outbox:
     def stats(self) -> Stats:
         with self._changed:
             counts = self._counts.copy()
-            pending = len(self.buffer) + self._batched_events
+            on_disk, in_doubt = self._places()
+            pending = self.in_memory() + sum(len(batch.events) for batch in self._evicting) - on_disk
+            counts.update(spooled=on_disk)
             if self.abandoned:
-                unanswered = sum(len(batch.events) for batch in self.sent.values())
-                counts.update(unknown=unanswered, dropped=pending - unanswered)
+                counts.update(unknown=in_doubt, dropped=pending - in_doubt)
             else:
                 counts.update(pending=pending)
         return Stats(**counts)
 
-    def _settled_events(self) -> int:
-        return min((batch.position for batch in (*self.ready, *self.sent.values()) if batch.events), default=self._cut_events)
+    def _places(self) -> tuple[int, int]:
+        """How many events in batches are on disk, and how many others may be there or have been sent."""
+        if self._final_places:
+            return self._final_places
+        batches = [*self.sent.values(), *(batch for batch in (*self.ready, *self._evicting) if batch.has_copy())]
+        on_disk = sum(len(batch.events) for batch in batches if batch.is_on_disk())
+        return on_disk, sum(len(batch.events) for batch in batches) - on_disk
+
+    def _settled_events(self, or_spooled: bool) -> int:
+        unsettled = (batch for batch in (*self.ready, *self.sent.values()) if batch.events and not (or_spooled and batch.is_on_disk()))
+        return min((batch.position for batch in unsettled), default=self._cut_events)
 
 
-def _remainder(batch: Batch, answer: Answer) -> tuple[list[list[Event]], str]:
+def detail_count(events: list[Event]) -> int:
+    """How many labels and amounts they have."""
+    return sum(details[0][0] + (details[2] is not None) for event in events if (details := event[7]))
+
+
+def remainder(events: list[Event], attempts: int, answer: Answer) -> tuple[list[list[Event]], str]:
     """The unsaved events that are to go again under new numbers, and the fate of the other unsaved ones."""
-    events = batch.events
     if answer.status == 200 or answer.withdrawn:
         if answer.saved + len(answer.withdrawn) != len(events):
             raise ConnectionError("it sent a receipt that does not fit its batch")
@@ -230,7 +350,7 @@ def _remainder(batch: Batch, answer: Answer) -> tuple[list[list[Event]], str]:
     if answer.field == "withdrawn":
         return _by_region(events), "refused"
     # Any other refusal speaks for one attempt, and an earlier one may have been saved.
-    if answer.status == 409 or (batch.attempts > 1 and answer.field != "withdrawn_regions"):
+    if answer.status == 409 or (attempts > 1 and answer.field != "withdrawn_regions"):
         return [], "unknown"
     if answer.barred_regions:
         others = [event for event in events if event[3] not in answer.barred_regions]

@@ -5,20 +5,25 @@ import math
 import random
 import secrets
 import threading
+from concurrent.futures import Future
 
 from . import _uwsgi, _wire
-from ._clock import ClusterClock, now_ms
+from ._clock import ClusterClock, dated_by, now_ms, offset_by
 from ._coded import encode_coded
+from ._keeper import start_thread
 from ._link import Link, Waiter
-from ._list import HeldList
+from ._list import NO_LIST, HeldList
 from ._log import SENDING_THREAD, Log
 from ._nodes import ClusterPin, Nodes
 from ._outbox import Batch, Outbox
 from ._rhythm import next_cut_in_ms
 from ._settings import Settings
+from ._spool import Spool
 from ._watermark import Gaps, Watermark
 
 _MAX_UNSETTLED = 16
+# Of batches that have a file. A numbered one cannot be evicted.
+_MAX_UNSETTLED_COPIES = 4
 # A node that holds a batch says so at least five times a second, unless it has announced a longer silence. Each timeout doubles the next.
 _MIN_TIMEOUT_MS = 400
 _MAX_CONNECT_TIMEOUT_MS = 3_200
@@ -33,13 +38,15 @@ _QUIET_MS = 3_000
 # Trouble that lasts longer than a takeover. A closing client then gives up on its last watermark.
 _OUTAGE_MS = 2_000
 _MOST_VAGUE_GREETINGS = 2
+# A close waits so long for the disk, however short its timeout.
+_DISK_S = 1.0
 
 # The application may seed the shared generator, and forked workers would draw alike.
 _RANDOM = random.SystemRandom()
 
 
 class Sender:
-    """Other threads use only `outbox`, `log` and the public methods."""
+    """Other threads use only `outbox`, `log`, `spool` and the public methods."""
 
     def __init__(self, settings: Settings, pin: ClusterPin) -> None:
         self.log = Log(settings.source)
@@ -47,7 +54,9 @@ class Sender:
         self._settings = settings
         self._pin = pin
         self._nodes = Nodes(settings)
-        self._session = b"stamped:raw:" + secrets.token_hex(8).encode()
+        session = secrets.token_hex(8)
+        self._session = (_wire.SPOOL_SESSION if settings.spool else _wire.SESSION) + session.encode()
+        self.spool = Spool(settings.spool, settings, pin, session, self.outbox, self.log, self._wake_if_running) if settings.spool else None
         self._starting = threading.Lock()
         self._waiter: Waiter | None = None
         self._link: Link | None = None
@@ -109,6 +118,15 @@ class Sender:
         self.send_now()
 
     def finish_close(self, timeout: float | None) -> None:
+        if self.spool and not self.outbox.abandoned:
+            self.spool.close_within(1000 * (math.inf if timeout is None else timeout))
+            self._wake_if_running()
+            self._await_end(None if timeout is None else max(timeout, _DISK_S))
+            self.spool.stop(_DISK_S)
+        else:
+            self._await_end(timeout)
+
+    def _await_end(self, timeout: float | None) -> None:
         if self.outbox.buffer and self._starting.acquire(blocking=False):
             # No thread could be started, as in early releases of Python 3.12 once the main one has ended.
             self._end_at_ms = now_ms() + 1000 * (math.inf if timeout is None else timeout)
@@ -117,6 +135,9 @@ class Sender:
         elif self.has_thread():
             self.outbox.await_senders_end(timeout)
         self.outbox.abandon()
+        self._wake_if_running()
+
+    def _wake_if_running(self) -> None:
         if self._waiter:
             self._waiter.wake()
 
@@ -135,12 +156,14 @@ class Sender:
 
     def _run(self, waiter: Waiter) -> None:
         try:
+            if self.spool:
+                self.spool.start()
             while not self._is_done() and now_ms() < self._end_at_ms:
                 try:
                     if self._link:
                         self._serve(self._link, waiter)
                     elif now_ms() < self._resume_at_ms:
-                        waiter.wait(self._resume_at_ms, None)
+                        self._wait(waiter, self._resume_at_ms, None)
                     else:
                         self._connect()
                 except Exception as failure:
@@ -156,11 +179,54 @@ class Sender:
         """Without the last watermark, the cluster takes the client for one that was killed, and marks windows."""
         outbox = self.outbox
         has_left = self._sent_watermark_ms == _wire.LAST_WATERMARK and not outbox.sent
-        return outbox.abandoned or (outbox.closed and (has_left or self.is_in_outage()) and not self.has_pending())
+        gives_up = self.is_in_outage() or (self.spool is not None and self.spool.is_overdue())
+        return outbox.abandoned or (outbox.closed and (has_left or gives_up) and not self.has_pending())
+
+    def _wait(self, waiter: Waiter, until_ms: int, link: Link | None) -> None:
+        """The spool's work goes on in every state of the link."""
+        if spool := self.spool:
+            was_naming = spool.is_naming()
+            if (unused := spool.end_naming()) is not None:
+                self._gaps.add_spooled(unused)
+            until_ms = min(until_ms, spool.advance(self._cut_buffer, self._nodes.current if link else None, self.is_in_trouble()))
+            if was_naming and not spool.is_naming():
+                return
+        waiter.wait(until_ms, link)
+
+    def _cut_buffer(self) -> None:
+        """For the spool, which needs final dates."""
+        outbox, offset_ms = self.outbox, offset_by(self._last_clock)
+        self._watermark.note(outbox.take_unseen(), offset_ms)
+        left = len(outbox.buffer)
+        while left > 0:
+            batch = outbox.cut(offset_ms, left)
+            batch.events = dated_by(self._last_clock, batch.events)
+            left -= len(batch.events)
+
+    def _dial(self) -> Link:
+        """That may take seconds, so with a spool another thread does it."""
+        node, credentials, timeout_ms, clock = self._nodes.pick(), self._settings.credentials, self._connect_timeout_ms, self._last_clock
+        dialing: Future[Link] = Future()
+
+        def dial() -> None:
+            try:
+                dialing.set_result(Link(node, credentials, timeout_ms, clock))
+            except Exception as failure:
+                dialing.set_exception(failure)
+            self._wake_if_running()
+
+        if not (self.spool and self._waiter and start_thread(dial)):
+            return Link(node, credentials, timeout_ms, clock)
+        while not dialing.done():
+            if self._is_done():
+                dialing.add_done_callback(lambda done: None if done.exception() else done.result().close())
+                raise ConnectionError("it did not greet before the client closed")
+            self._wait(self._waiter, now_ms() + _MAX_PAUSE_MS, None)
+        return dialing.result()
 
     def _connect(self) -> None:
         try:
-            self._link = Link(self._nodes.pick(), self._settings.credentials, self._connect_timeout_ms, self._last_clock)
+            self._link = self._dial()
         except TimeoutError:
             self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
             raise
@@ -217,7 +283,7 @@ class Sender:
         link.write()
         self._cut_at_ms = self._next_cut_ms(link, now)
         wake_at_ms = self._resume_at_ms if now < self._resume_at_ms else self._cut_at_ms
-        waiter.wait(min(wake_at_ms, self._give_up_at_ms(link)) if self._awaits_reply() else wake_at_ms, link)
+        self._wait(waiter, min(wake_at_ms, self._give_up_at_ms(link)) if self._awaits_reply() else wake_at_ms, link)
 
         # The clock is read first, so that a stall of this process is not held against the node.
         now = now_ms()
@@ -243,37 +309,51 @@ class Sender:
         return now + next_cut_in_ms(now + self._phase_ms, self._settings.batch_interval_ms, self._asked_interval_ms, window_ms, window_ends_in_ms)
 
     def _send(self, link: Link) -> None:
-        outbox = self.outbox
+        outbox, spool = self.outbox, self.spool
         for unanswered in outbox.sent.values():
-            if not unanswered.in_flight and self._may_send():
+            if not unanswered.in_flight and self._may_send() and not (spool and spool.holds(unanswered)):
                 self._transmit(link, unanswered)
-        while self._may_send() and self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
-            encoded = self._encode(batch)
-            if batch.dropped_before:
-                self._gaps.add(self._sequence)
+        while self._may_send() and self._may_number() and (batch := self._next_batch(link)):
+            form, body = self._encode(batch)
+            if batch.dropped_before or outbox.is_at_eviction():
+                (self._gaps.add if batch.dropped_before else self._gaps.add_spooled)(self._sequence)
                 self._sequence += 1
             watermark_ms = self._watermark_ms(link)
             # No watermark may pass events that are yet to be sent, or dropped ones that are yet to be left a gap.
             if len(outbox.ready) > 1 or outbox.is_at_drop():
                 watermark_ms = _wire.NO_WATERMARK
+            batch.stamp_ms = now_ms() + link.clock.offset_ms
             batch.frame = _wire.encode_batch(
-                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms,
-                watermark_ms, outbox.backlog(batch), *encoded)
+                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), batch.stamp_ms,
+                watermark_ms, outbox.backlog(batch), form, body)
             if not outbox.number(self._sequence):
                 return
             if len(outbox.sent) == 1:
                 self._advanced_at_ms = now_ms()
             self._sequence += 1
             self._sent_watermark_ms, self._watermark_due = watermark_ms, False
-            self._transmit(link, batch)
+            if spool and batch.has_copy():
+                spool.name(batch, self._sequence - 1, form)
+            else:
+                self._transmit(link, batch)
+
+    def _may_number(self) -> bool:
+        outbox = self.outbox
+        if self.spool and self.spool.is_naming():
+            return False
+        if outbox.ready and outbox.ready[0].has_copy() and sum(batch.has_copy() for batch in outbox.sent.values()) >= _MAX_UNSETTLED_COPIES:
+            return False
+        return self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED
 
     def _encode(self, batch: Batch) -> tuple[int, bytes]:
         """Only once for each number. Every try has these bytes, whatever a later greeting offers."""
         if not self._sends_coded:
             self.outbox.strip_details(batch)
             return _wire.ROWS_FORM, _wire.encode_rows(batch.events, batch.offset_ms)
-        batch.list_id = self._list.names.id
-        return _wire.CODED_FORM, encode_coded(batch.events, batch.offset_ms, self._list.names)
+        # A later process has no list.
+        uses_list = not batch.has_copy()
+        batch.list_id = self._list.names.id if uses_list else NO_LIST
+        return _wire.CODED_FORM, encode_coded(batch.events, batch.offset_ms, self._list.names, uses_list=uses_list)
 
     def _may_send(self) -> bool:
         """A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none."""
@@ -283,6 +363,8 @@ class Sender:
         outbox = self.outbox
         if outbox.ready:
             return outbox.ready[0]
+        if self.spool and outbox.closed and not outbox.in_memory() and not outbox.sent and self._sent_watermark_ms != _wire.LAST_WATERMARK:
+            self._watermark_due = True
         if len(outbox.buffer) < outbox.batch_events:
             if not self._cut_due:
                 # Without events, or each refusal would bring about the next.
@@ -300,7 +382,8 @@ class Sender:
         """The last one says that no window need wait again. A thread that stands still between events cannot end windows, so it sends no other."""
         now, closed, buffer, offset_ms = now_ms(), self.outbox.closed, self.outbox.buffer, link.clock.offset_ms
         self._watermark.note(self.outbox.take_unseen(), offset_ms)
-        if closed and not buffer:
+        # With a spool it also says that no retry will come, so it waits until all else is settled.
+        if closed and not buffer and not (self.spool and self.outbox.in_memory()):
             return _wire.LAST_WATERMARK
         if _uwsgi.stops_threads:
             return _wire.NO_WATERMARK
@@ -348,6 +431,11 @@ class Sender:
             self._advanced_at_ms = now_ms()
         if self.outbox.settle(answer):
             self._gaps.add(answer.sequence)
+        if self.spool and answer.sequence not in self.outbox.sent:
+            self.spool.settled(batch)
+            if 0 < len(batch.events) == answer.redated:
+                # The windows of the older batches have closed, so live events go first.
+                self.spool.evict_while(lambda copy: not copy.is_recent())
         self._trouble_since_ms = None
         self._connect_timeout_ms = _MIN_TIMEOUT_MS
         self._silence_ms = max(self._silence_ms * 3 // 4, _MIN_TIMEOUT_MS)

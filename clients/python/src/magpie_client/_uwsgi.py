@@ -25,8 +25,9 @@ class _Sender(Protocol):
 _server: Any = sys.modules.get("uwsgi")
 _switching = threading.Lock()
 
+is_server = hasattr(_server, "opt")
 # With an event loop in Python, a worker idles without the lock.
-stops_threads: bool = hasattr(_server, "opt") and not _server.has_threads and not {"gevent", "asyncio", "tornado"} & _server.opt.keys()
+stops_threads: bool = is_server and not _server.has_threads and not {"gevent", "asyncio", "tornado"} & _server.opt.keys()
 
 
 def let_threads_run() -> None:

@@ -87,11 +87,16 @@ class Gaps:
         self._first: int | None = None
         self._last = 0
         self._close_at_ms: int | None = None
+        self._spooled: list[int] = []
 
     def add(self, sequence: int) -> None:
         self._first = sequence if self._first is None else min(self._first, sequence)
         self._last = max(self._last, sequence)
         self._close_at_ms = None
+
+    def add_spooled(self, sequence: int) -> None:
+        """For events that will come later. It is open only until the batch after it is answered."""
+        self._spooled.append(sequence)
 
     def limit(self, oldest_unanswered: int, sequence: int, at_ms: int) -> int:
         """The most that the batch with this number may call settled."""
@@ -99,4 +104,6 @@ class Gaps:
             self._close_at_ms = at_ms + _GAP_OPEN_MS
         if self._close_at_ms is not None and at_ms >= self._close_at_ms:
             self._first = None
-        return oldest_unanswered if self._first is None else min(oldest_unanswered, max(self._first, sequence - _REMEMBERED + 1))
+        self._spooled = [gap for gap in self._spooled if oldest_unanswered <= gap + 1]
+        most = min([oldest_unanswered, *self._spooled])
+        return most if self._first is None else min(most, max(self._first, sequence - _REMEMBERED + 1))

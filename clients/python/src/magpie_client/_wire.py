@@ -11,6 +11,8 @@ TIME_LIMIT_MS = 1 << 53
 MAX_REPLY_BYTES = 1 << 20
 NO_SEQUENCE = -1
 NO_WATERMARK = -(1 << 63)
+# In place of a watermark: the batch comes from the backlog, and says nothing of its sender.
+FROM_SPOOL = NO_WATERMARK + 1
 LAST_WATERMARK = (1 << 63) - 1
 _MAX_BACKLOG = (1 << 31) - 1
 ROWS_FORM = 3
@@ -18,6 +20,9 @@ CODED_FORM = 6
 WITHDRAWN_LIST = "withdrawn_list"
 FAILED = 2
 NO_LABELS = b"\0"
+SESSION = b"stamped:raw:"
+# The cluster remembers such a session's unsettled batches for a day.
+SPOOL_SESSION = b"stamped:raw:spool:"
 
 # An event's tuple of labels as the protocol spells it, its amount, and that one's unit, or None if it has no amount.
 Details = tuple[bytes, int, bytes | None]
@@ -63,6 +68,15 @@ def encode_batch(source: bytes, session: bytes, sequence: int, settled_below: in
     return _frame(b"".join([
         unsigned(form), sized(source), sized(session), unsigned(sequence), unsigned(settled_below),
         signed(stamp_ms), signed(watermark_ms), unsigned(min(backlog, _MAX_BACKLOG)) if form == CODED_FORM else b"", body]))
+
+
+def form_and_body(frame: bytes) -> tuple[int, bytes]:
+    """As they were given to `encode_batch`."""
+    reader = Reader(frame[4:])
+    form, _, _ = reader.unsigned(), reader.sized(), reader.sized()
+    for _ in range(5 if form == CODED_FORM else 4):
+        reader.unsigned()
+    return form, reader.rest()
 
 
 def encode_rows(events: list[Event], offset_ms: int) -> bytes:
