@@ -241,8 +241,9 @@ final class UsualTraffic {
     private void learn(Sample now) {
       double nowUs = (double) now.quantile.apply(q()).value();
       // The p99 of small windows errs low, so only a higher one shows a settled average to be
-      // wrong.
-      if (isOutgrownBy(now.events) && (!isSettled() || nowUs > usual.value())) {
+      // wrong. One that is too high for that is an incident, even if no single row shows it.
+      if (isOutgrownBy(now.events)
+          && (!isSettled() || (nowUs > usual.value() && !begins(now, WindowQuality.WHOLE)))) {
         forget();
       }
       double count = weightOf(now, nowUs, usual);

@@ -8,6 +8,8 @@ package dev.magpie.server.result.baseline;
  * @param teaches whether it is fit for the baseline to learn from
  */
 record WindowQuality(boolean mayLackEvents, long backlog, boolean teaches) {
+  static final WindowQuality WHOLE = new WindowQuality(false, 0, true);
+
   /** A smaller backlog moves an average no more than ordinary windows do. */
   private static final double MAX_BACKLOG_SHARE = 0.1;
 

@@ -220,6 +220,31 @@ class LabelFindingsTest {
   }
 
   @Test
+  void aFloodOfRareSlowValuesDoesNotHideALaterSlowOne() {
+    int few = 500;
+    assertThat(traffic.run(6, few, USUAL)).isEmpty();
+    traffic.run(
+        3,
+        10 * few,
+        payment -> {
+          if (traffic.dice.nextInt(10) > 0) {
+            payment.labels.put("endpoint", "/probe" + traffic.dice.nextInt(2000));
+            payment.latencyUs = traffic.dice.nextLong(1L << 40);
+          }
+        });
+    assertThat(traffic.run(3, few, USUAL)).isEmpty();
+
+    Consumer<Payment> slow =
+        payment -> {
+          if (traffic.dice.nextInt(10) == 0) {
+            payment.labels.put("endpoint", "/new");
+            payment.latencyUs = 9_000_000;
+          }
+        };
+    assertThat(titlesOf(traffic.next(few, slow))).contains("label_slow endpoint=/new");
+  }
+
+  @Test
   void aPublisherThatReadsTheBaselineBackFindsTheSame() {
     LabelledTraffic replaced = new LabelledTraffic(1);
     replaced.mediansUs[REFUNDS] = 60_000;
