@@ -56,6 +56,8 @@ const cluster = {
   down: [],
   /** By window, the fields that differ from those of a healthy result. */
   oddResults: {},
+  /** By window, how many of its requests came after it was published. */
+  lateEvents: {},
   endStream: () => stream.close(),
   publish: (...windows) =>
     stream.enqueue(
@@ -112,9 +114,10 @@ window.fetch = async (address, { signal } = {}) => {
   }
   if (pathname === "/v1/rollup") {
     const [from, to] = ["from", "to"].map((name) => Number(searchParams.get(name)));
-    const cut_short = stepsOf(from, to, 1).filter((at) => resultOf(at.from).cut_short);
+    const cut_short = stepsOf(from, to, 1).filter((at) => resultOf(at.from).cut_short || cluster.lateEvents[at.from]);
+    const late_events = cut_short.reduce((sum, at) => sum + (cluster.lateEvents[at.from] ?? 0), 0);
     const { events, top_merchants, regions } = resultOf(to);
-    const range = { ...rangeOf(from, to), windows: to - from + 1, missing: [], cut_short };
+    const range = { ...rangeOf(from, to), windows: to - from + 1, missing: [], cut_short, late_events, late_events_exact: true };
     return Response.json({ ...range, events, top_merchants, regions });
   }
   const headers = { "Magpie-Arrived": cluster.arrivedThereMs };

@@ -105,6 +105,28 @@ class DashboardIT {
   }
 
   @Test
+  void aWindowThatWasPublishedAsCompleteIsShownAsLackingOnceItsRequestsCome() throws Exception {
+    try (Rig rig = new Rig(1, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      long window = rig.now() + 2;
+      rig.awaitPublished(window + 3);
+      assertThat(rig.sameOnEveryNode(window).cutShort()).isFalse();
+      Event event = new Event(rig.layout.startOf(window), "shop", "eu", 7000);
+      rig.awaitPublished(save(rig, 0, Collections.nCopies(1234, event)));
+
+      page.open("at=" + window);
+      page.await(".alert.cut-short", "this window", "1,234 requests of this time came late");
+      assertThat(page.text("#moment")).doesNotContain("Complete");
+      page.photograph("came-late");
+      page.follow("from=" + (window - 1) + "&to=" + (window + 1));
+      page.await(".alert.cut-short", "1 window of this range", "1,234 requests of this time");
+      page.assertQuietAndAtHome(false);
+    }
+  }
+
+  @Test
   void clocksThatDisagreeWithTheClustersTimeAreShownUntilTheyAreMended() throws Exception {
     try (Rig rig = new Rig(3, 16);
         Browser page = new Browser(rig.node(1).url())) {

@@ -621,6 +621,25 @@ class DashboardModulesIT {
   }
 
   @Test
+  void aBacklogMarksTheWindowsOfItsOutageInTheLiveCharts() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              test.cluster.lateEvents = { 980: 700, 981: 800, 982: 900 };
+              test.cluster.oddResults = { 995: { redated_events: 1_900 } };
+              return test.start();
+              """);
+          page.await("#alerts", "3 windows cut short");
+          page.follow("at=981");
+          page.await(".alert.cut-short", "800 requests of this time came late");
+          page.follow("at=983");
+          page.await("#moment", "Complete");
+          assertThat(page.texts("#ranking td.change")).containsOnly("n/a");
+        });
+  }
+
+  @Test
   void aSearchFindsAPastedNameAndLooksUpAnUnlistedOneWithItsOwnBounds() throws Exception {
     onAPage(
         page -> {

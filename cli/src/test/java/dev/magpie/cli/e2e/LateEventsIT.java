@@ -52,6 +52,9 @@ class LateEventsIT {
               Cli.ok("replay", "--url", url, "--from", window, "--to", window, "--dated", "event")
                   .out())
           .hasLineCount(31);
+      String split = "breakdown --by merchant --url %s --from %d --to %d --dated event";
+      assertThat(Cli.ok((Object[]) split.formatted(url, window, window).split(" ", -1)).out())
+          .containsPattern("shop +30 ");
       assertThatThrownBy(() -> reader.get("/v1/query?dated=now&" + range))
           .hasMessageContaining("must be window or event");
 
@@ -76,6 +79,11 @@ class LateEventsIT {
     assertThat(json(node, "/v1/query?merchant=other&" + range).path("late_events").asLong(-1))
         .isZero();
     assertThat(json(node, "/v1/query?dated=event&" + range).path("events").asLong()).isEqualTo(30);
+    JsonNode split =
+        json(node, "/v1/breakdown?by=merchant&dated=event&complete_only=true&" + range);
+    assertThat(split.at("/rows/0/events/lower").asLong()).isEqualTo(30);
+    assertThat(split.at("/rows/0/events/upper").asLong()).isEqualTo(30);
+    assertThat(json(node, "/v1/breakdown?by=merchant&" + range).path("rows")).isEmpty();
     assertThat(node.get("/v1/replay?dated=event&" + range)).asString().hasLineCount(31);
     assertThat(node.get("/v1/replay?" + range)).asString().hasLineCount(1);
   }

@@ -31,7 +31,7 @@ final class Dashboard {
       """
       index.html icon.svg frame.css views.css alerts.js api.js app.js chart.js controls.js detail.js
       dom.js format.js history.js link.js live.js merchants.js nodes.js overview.js regions.js
-      scene.js trees.js overview.css controls.css episodes.js incidents.js incidents.css
+      scene.js late.js trees.js overview.css controls.css episodes.js incidents.js incidents.css
       breakdown.js labels.js labels.css objectives.js rows.js split.js\
       """;
   private static final String CHARTS = "/META-INF/resources/webjars/uplot/1.6.30/dist/";

@@ -93,23 +93,27 @@ export const gapsOf = ({ missing }) =>
 function cutShort({ answer: { cut_short, sources, late_events, late_events_exact } }) {
   const meaning =
     "The real traffic may be higher than every figure and bound here. Requests that came later count in a later window.";
+  const late = late_events
+    ? [`${late_events_exact ? "" : "At least "}${counted(late_events, "request")} of this time came late.`]
+    : [];
   if (Array.isArray(cut_short)) {
     const windows = cut_short.reduce((sum, { from, to }) => sum + to - from + 1, 0);
     return alert("cut-short", `Cut short: ${counted(windows, "window")} of this range closed too early`, [
       meaning,
       listed(cut_short.map(spanOf), 5),
-      ...(late_events
-        ? [`${late_events_exact ? "" : "At least "}${counted(late_events, "request")} of this time came late.`]
-        : []),
+      ...late,
     ]);
   }
+  const title = "Cut short: this window closed before all its requests had come";
+  if (!cut_short) return alert("cut-short", title, [meaning, ...late]);
   const names = sources.behind_names.map(visible);
   const others = sources.behind - names.length;
-  return alert("cut-short", "Cut short: this window closed before all its requests had come", [
+  return alert("cut-short", title, [
     meaning,
     names.length
       ? `Still awaited: ${names.join(", ")}${others ? ` and ${whole(others)} more` : ""}. Either they were late, or Magpie could not take their requests.`
       : "Magpie itself could not take requests.",
+    ...late,
   ]);
 }
 

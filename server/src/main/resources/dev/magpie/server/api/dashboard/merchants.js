@@ -23,7 +23,7 @@ function change(now, { answer, previous }, before) {
   if (String(previous.missing_shards) !== String(answer.missing_shards)) {
     return h("span.muted", { title: "The two windows cover different shards" }, "n/a");
   }
-  if (previous.cut_short || answer.cut_short) {
+  if ([previous, answer].some((one) => one.cut_short || one.came_late)) {
     return h("span.muted", { title: "One of the two windows was cut short" }, "n/a");
   }
   if (!before || (before.upper === 0 && now.lower > 0))

@@ -3,12 +3,11 @@
 import { Remote } from "./api.js";
 import { lacksOf } from "./format.js";
 import { pointsOf, resultOf, rollupOf } from "./history.js";
+import { isHeavilyRedated, lateRunsAmong, markedIfIn, withLateEvents } from "./late.js";
 import { SPANS_MS, TIMELESS, currentLink, linkProblem, pinTimes } from "./link.js";
 import { live } from "./live.js";
 import { splitOf } from "./split.js";
 
-/** So many misplaced events can be the whole of a p99's tail. */
-const HEAVILY_REDATED = 0.01;
 const FRESH_MS = 10_000;
 const FEWEST_DRAWN = 18;
 
@@ -25,9 +24,7 @@ let wasLost = false;
 export function marksOf(answer, isDelayed = live.delaysMs.has(answer.window)) {
   const marks = lacksOf(answer);
   if (isDelayed) marks.push("delayed");
-  if (answer.events > 0 && answer.redated_events >= HEAVILY_REDATED * answer.events) {
-    marks.push("redated");
-  }
+  if (isHeavilyRedated(answer)) marks.push("redated");
   return marks;
 }
 
@@ -101,7 +98,10 @@ export function currentScene() {
       ? pointsOf({ ...range, to: Math.min(to, live.latest) })
       : { points: [] };
   const shown = { from: link.from ?? link.at ?? live.latest, to: Math.min(link.to ?? link.at ?? Infinity, live.latest) };
-  const { value: answer, previous, error } = answerFor(scene, charts, shown);
+  const late = lateRunsAmong(charts.points, scene.isLive);
+  charts.points = charts.points.map((point) => markedIfIn(point, late));
+  const { value, previous: before, error } = answerFor(scene, charts, shown);
+  const [answer, previous] = [withLateEvents(markedIfIn(value, late)), markedIfIn(before, late)];
   // Unless a span was asked for, a young cluster's history is stretched to fill the charts.
   const oldest =
     link.span || link.from !== null || charts.loading ? 0 : (charts.points[0]?.from ?? 0);

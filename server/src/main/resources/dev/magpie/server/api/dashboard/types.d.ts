@@ -109,6 +109,8 @@ interface Answer extends Windows {
 
   // Only in a result.
   window?: number;
+  /** The page has learnt from a rollup that the window lacks requests. */
+  came_late?: boolean;
   suspects?: Suspect[];
   changes?: Change[];
   missing_shards?: number[];
