@@ -62,7 +62,7 @@ class HelpTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "backup --url http://127.0.0.1:1 --to s3://bucket/magpie",
+        "backup --url http://127.0.0.1:1 --to gs://bucket/magpie",
         "restore --url http://127.0.0.1:1 --from gs://bucket/magpie",
         "cluster start --dir file:///tmp/magpie",
         "setup machines.toml --out S3://bucket/fleet",

@@ -2,19 +2,18 @@ package dev.magpie.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.options.StoreOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
-import dev.magpie.server.security.PrivateFolders;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,24 +22,30 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description = {
-      "Copies a running cluster's results and summaries to a folder.",
-      "Run again, it checks the folder and adds what it lacks. Events are not copied."
+      "Copies a running cluster's results and summaries to a folder or to S3.",
+      "Run again, it checks the backup and adds what it lacks. Events are not copied."
     },
-    footer = "  magpie backup --to /backups/magpie")
+    footer = {"  magpie backup --to /backups/magpie", "  magpie backup --to s3://bucket/magpie"})
 @SuppressWarnings("NullAway.Init")
 public final class BackupCommand implements Callable<Integer> {
   @Mixin private JsonOption json;
   @Mixin private UrlOption url;
+  @Mixin private StoreOption stores;
 
   @Option(
       names = "--to",
       required = true,
-      paramLabel = "DIR",
-      description = "A new folder, or that of this cluster's earlier backup.")
-  private Path folder;
+      paramLabel = "PLACE",
+      converter = StoreOption.Address.class,
+      description = "A folder, or s3://BUCKET/PREFIX: new, or with this cluster's earlier backup.")
+  private String address;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    return backUpTo(Place.at(address, stores));
+  }
+
+  int backUpTo(Place place) throws IOException, InterruptedException {
     // Earlier releases give their status in other shapes, so no further nodes are sought.
     ClusterApi cluster = url.named();
     JsonNode latest =
@@ -48,23 +53,21 @@ public final class BackupCommand implements Callable<Integer> {
     long last = latest.path("window").asLong();
     long windowMs = latest.path("end_ms").asLong() - latest.path("start_ms").asLong();
 
-    Files.createDirectories(folder);
-    if (cluster.<Boolean>read(node -> "https".equals(node.url().getScheme()))) {
-      PrivateFolders.closeToOthers(folder);
-    }
-    Closeable lock = FolderLock.toWrite(folder);
+    Closeable lock =
+        place.openToWrite(cluster.<Boolean>read(node -> "https".equals(node.url().getScheme())));
     try (lock) {
+      Optional<BackupFolder> earlier = BackupFolder.find(place);
       BackupFolder backup =
-          BackupFolder.existsIn(folder)
-              ? BackupFolder.open(folder)
-              : BackupFolder.create(folder, cluster.clusterId(), windowMs);
+          earlier.isPresent()
+              ? earlier.get()
+              : BackupFolder.create(place, cluster.clusterId(), windowMs);
       Fetcher fetcher = new Fetcher(cluster);
       Holdings held;
       try (Activity activity = new Activity("Backing up")) {
         backup.check();
         if (!isOf(backup, cluster, windowMs, last)) {
           throw new IllegalArgumentException(
-              folder + " holds the backup of another cluster; give this one a folder of its own");
+              place + " holds the backup of another cluster; give this one a folder of its own");
         }
         ResultCopier.copy(cluster, fetcher, backup, activity, last + 1);
         new SummaryCopier(cluster, fetcher, backup, activity, last + 1).copy();
@@ -73,7 +76,7 @@ public final class BackupCommand implements Callable<Integer> {
         backup.removeIf(held::canDoWithout);
       }
       Coverage all = Coverage.of(held, last + 1);
-      json.print(all, folder + " holds " + all.describe(windowMs));
+      json.print(all, place + " holds " + all.describe(windowMs));
       List<String> faults = new ArrayList<>(fetcher.describeFailures(held));
       if (faults.isEmpty()) {
         backup.markFinished();

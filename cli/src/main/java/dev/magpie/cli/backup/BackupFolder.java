@@ -7,26 +7,22 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.StoredSummary.Shape;
 import dev.magpie.protocol.ViewDefinition;
-import dev.magpie.server.engine.metadata.DurableFiles;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.view.SummaryWithViews;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -35,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -44,9 +41,9 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup on disk: gzipped files of lines, and a manifest that lists each with its checksum. A
- * file counts only once the manifest lists it, and never changes while it does. So a backup that is
- * interrupted still has all that it had.
+ * A backup: gzipped files of lines, and a manifest that lists each with its checksum. A file counts
+ * only once the manifest lists it, and never changes while it does. So a backup that is interrupted
+ * still has all that it had.
  */
 final class BackupFolder {
   /**
@@ -89,52 +86,56 @@ final class BackupFolder {
   private static final int PLAIN_FORMAT = 1;
 
   private static final int FORMAT = 2;
-  private static final String MANIFEST = "backup.json";
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private final Path folder;
+  private final Place place;
   private final SortedMap<String, List<Windows>> gaps = new TreeMap<>();
   private final Map<Part, String> damage = new LinkedHashMap<>();
   private Contents contents;
   private @Nullable Part openFile;
   private List<String> openLines = List.of();
 
-  private BackupFolder(Path folder, Contents contents) {
-    this.folder = folder;
+  private BackupFolder(Place place, Contents contents) {
+    this.place = place;
     this.contents = contents;
   }
 
-  static boolean existsIn(Path folder) {
-    return Files.exists(folder.resolve(MANIFEST));
-  }
-
-  static BackupFolder create(Path folder, @Nullable String clusterId, long windowMs)
+  static BackupFolder create(Place place, @Nullable String clusterId, long windowMs)
       throws IOException {
-    if (Files.exists(folder.resolve("results"))) {
+    if (place.hasFolder("results")) {
       throw new IllegalArgumentException(
           "%s has results but no %s; put that file back, or choose a new folder"
-              .formatted(folder, MANIFEST));
+              .formatted(place, Place.MANIFEST));
     }
     BackupFolder backup =
-        new BackupFolder(folder, new Contents(clusterId, windowMs, null, List.of(), false, null));
+        new BackupFolder(place, new Contents(clusterId, windowMs, null, List.of(), false, null));
     backup.writeManifest();
     return backup;
   }
 
-  static BackupFolder open(Path folder) throws IOException {
-    Path file = folder.resolve(MANIFEST);
-    if (!existsIn(folder)) {
-      throw new IllegalArgumentException(folder + " holds no backup: it has no " + MANIFEST);
-    }
+  static BackupFolder open(Place place) throws IOException {
+    return find(place)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    place + " holds no backup: it has no " + Place.MANIFEST));
+  }
+
+  static Optional<BackupFolder> find(Place place) throws IOException {
+    return place.readManifest().map(bytes -> parse(place, bytes));
+  }
+
+  private static BackupFolder parse(Place place, byte[] bytes) {
+    String file = place.addressOf(Place.MANIFEST);
     String damaged = file + " is damaged, or is no manifest of a backup";
     Manifest manifest;
     try {
-      manifest = Json.read(Files.readAllBytes(file), Manifest.class);
+      manifest = Json.read(bytes, Manifest.class);
     } catch (UncheckedIOException e) {
       throw new IllegalArgumentException(damaged, e);
     }
     if (manifest != null && manifest.format() > FORMAT) {
-      throw new IllegalArgumentException(folder + " was written by a later release of Magpie");
+      throw new IllegalArgumentException(place + " was written by a later release of Magpie");
     }
     if (manifest == null || manifest.contents() == null) {
       throw new IllegalArgumentException(damaged);
@@ -142,7 +143,7 @@ final class BackupFolder {
     if (!digestOf(manifest.contents()).equals(manifest.sha256())) {
       throw new IllegalArgumentException(file + " is damaged: its checksum does not match");
     }
-    BackupFolder backup = new BackupFolder(folder, manifest.contents());
+    BackupFolder backup = new BackupFolder(place, manifest.contents());
     if (manifest.gaps() != null && digestOf(manifest.gaps()).equals(manifest.gapsSha256())) {
       backup.gaps.putAll(manifest.gaps());
     }
@@ -150,7 +151,7 @@ final class BackupFolder {
   }
 
   static String digestOf(Object value) {
-    return Hashing.sha256().hashBytes(Json.toBytes(value)).toString();
+    return sha256Of(Json.toBytes(value));
   }
 
   Contents contents() {
@@ -160,16 +161,7 @@ final class BackupFolder {
   /** Finds out which files are damaged, and which windows the others cover. */
   void check() throws IOException {
     for (Part part : contents.parts()) {
-      Path file = fileOf(part);
-      try {
-        if (!Files.exists(file)) {
-          damage.put(part, file + " is missing");
-        } else if (!sha256Of(file).equals(part.sha256())) {
-          damage.put(part, file + " is damaged");
-        }
-      } catch (IOException e) {
-        damage.put(part, file + " cannot be read: " + e.getMessage());
-      }
+      place.faultOf(nameOf(part), part.sha256()).ifPresent(fault -> damage.put(part, fault));
       if (!damage.containsKey(part)) {
         noteGapsOf(part);
       }
@@ -226,7 +218,7 @@ final class BackupFolder {
 
   /** Writes a damaged file again if it had just these lines. */
   void mend(Part part, List<String> lines) throws IOException {
-    if (Hashing.sha256().hashBytes(pack(lines)).toString().equals(part.sha256())) {
+    if (sha256Of(pack(lines)).equals(part.sha256())) {
       add(part.run(), lines);
     }
   }
@@ -243,21 +235,11 @@ final class BackupFolder {
 
   void add(Run run, List<String> lines) throws IOException {
     byte[] bytes = pack(lines);
-    String sha256 = Hashing.sha256().hashBytes(bytes).toString();
-    int longestLine = lines.stream().mapToInt(String::length).max().orElseThrow();
-    List<Part> namesakes =
-        contents.parts().stream().filter(other -> other.run().equals(run)).toList();
-    int revision = namesakes.stream().mapToInt(other -> other.revision() + 1).max().orElse(0);
-    Part part =
-        namesakes.stream()
-            .filter(other -> other.sha256().equals(sha256) && !Files.isDirectory(fileOf(other)))
-            .findFirst()
-            .orElse(new Part(run, longestLine, sha256, revision));
-
-    Path file = fileOf(part);
-    write(file, bytes);
-    if (!sha256Of(file).equals(sha256) || !linesOf(part).equals(lines)) {
-      throw new IOException(file + " does not read back as it was written");
+    Part part = store(run, bytes, lines.stream().mapToInt(String::length).max().orElseThrow());
+    openFile = null;
+    if (!linesOf(part).equals(lines)) {
+      throw new IOException(
+          place.addressOf(nameOf(part)) + " does not read back as it was written");
     }
     noteGapsOf(part);
     damage.remove(part);
@@ -266,6 +248,24 @@ final class BackupFolder {
     parts.add(part);
     parts.sort(Comparator.comparingLong(each -> each.run().from()));
     update(contents.shape(), parts, contents.finished());
+  }
+
+  /** Under the name of a listed file that had just these bytes, or else under a new one. */
+  private Part store(Run run, byte[] bytes, int longestLine) throws IOException {
+    String sha256 = sha256Of(bytes);
+    int revision = 0;
+    for (Part listed : contents.parts()) {
+      if (listed.run().equals(run)) {
+        if (listed.sha256().equals(sha256) && place.rewrite(nameOf(listed), bytes)) {
+          return listed;
+        }
+        revision = Math.max(revision, listed.revision() + 1);
+      }
+    }
+    while (!place.create(nameOf(new Part(run, longestLine, sha256, revision)), bytes)) {
+      revision++;
+    }
+    return new Part(run, longestLine, sha256, revision);
   }
 
   void markFinished() throws IOException {
@@ -295,9 +295,7 @@ final class BackupFolder {
     update(contents.shape(), kept, contents.finished());
     for (Part part : spare) {
       damage.remove(part);
-      if (!Files.isDirectory(fileOf(part))) {
-        Files.deleteIfExists(fileOf(part));
-      }
+      place.delete(nameOf(part));
     }
   }
 
@@ -324,10 +322,15 @@ final class BackupFolder {
 
   private List<String> linesOf(Part part) throws IOException {
     if (!part.equals(openFile)) {
+      byte[] bytes = place.read(nameOf(part));
+      if (!sha256Of(bytes).equals(part.sha256())) {
+        throw new IOException(
+            place.addressOf(nameOf(part)) + " does not read back as it was written");
+      }
       try (BufferedReader in =
           new BufferedReader(
               new InputStreamReader(
-                  new GZIPInputStream(Files.newInputStream(fileOf(part)), BUFFER_BYTES), UTF_8))) {
+                  new GZIPInputStream(new ByteArrayInputStream(bytes), BUFFER_BYTES), UTF_8))) {
         openLines = in.lines().toList();
       }
       openFile = part;
@@ -335,24 +338,22 @@ final class BackupFolder {
     return openLines;
   }
 
-  private Path fileOf(Part part) {
+  private static String nameOf(Part part) {
     Run run = part.run();
     boolean results = run.kind() == Kind.RESULTS;
-    return folder
-        .resolve(run.kind().name().toLowerCase(Locale.ROOT))
-        .resolve(
-            run.from()
-                + "-"
-                + (run.end() - 1)
-                + (results ? "" : "-by-" + run.windows())
-                + (part.revision() == 0 ? "" : "-rev-" + part.revision())
-                + (results ? ".ndjson.gz" : ".txt.gz"));
+    return run.kind().name().toLowerCase(Locale.ROOT)
+        + "/"
+        + run.from()
+        + "-"
+        + (run.end() - 1)
+        + (results ? "" : "-by-" + run.windows())
+        + (part.revision() == 0 ? "" : "-rev-" + part.revision())
+        + (results ? ".ndjson.gz" : ".txt.gz");
   }
 
   private void writeManifest() throws IOException {
     int format = isPlain() ? PLAIN_FORMAT : FORMAT;
-    write(
-        folder.resolve(MANIFEST),
+    place.writeManifest(
         Json.toBytes(new Manifest(format, digestOf(contents), contents, gaps, digestOf(gaps))));
   }
 
@@ -367,17 +368,7 @@ final class BackupFolder {
     return true;
   }
 
-  private static void write(Path file, byte[] bytes) throws IOException {
-    try {
-      DurableFiles.replace(file, draft -> Files.write(draft, bytes));
-    } catch (FileSystemException namesTheFile) {
-      throw namesTheFile;
-    } catch (IOException e) {
-      throw new IOException("cannot write and sync " + file + ": " + e.getMessage(), e);
-    }
-  }
-
-  private static String sha256Of(Path file) throws IOException {
-    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+  private static String sha256Of(byte[] bytes) {
+    return Hashing.sha256().hashBytes(bytes).toString();
   }
 }

@@ -13,13 +13,11 @@ import java.nio.file.Path;
 
 /** Keeps a backup from changing a folder that another command uses. */
 final class FolderLock {
-  private static final String FILE = "backup.lock";
-
   private FolderLock() {}
 
   /** Waits for restores, but not for another backup. */
   static Closeable toWrite(Path folder) throws IOException {
-    FileChannel file = FileChannel.open(folder.resolve(FILE), CREATE, READ, WRITE);
+    FileChannel file = FileChannel.open(folder.resolve(Place.LOCK), CREATE, READ, WRITE);
     try {
       FileLock shared = file.tryLock(0, Long.MAX_VALUE, true);
       if (shared == null) {
@@ -36,7 +34,7 @@ final class FolderLock {
 
   /** Waits for a backup. The folder may be a read-only copy, or lie where there are no locks. */
   static Closeable toRead(Path folder) throws IOException {
-    Path path = folder.resolve(FILE);
+    Path path = folder.resolve(Place.LOCK);
     if (!Files.isReadable(path)) {
       return () -> {};
     }

@@ -289,6 +289,7 @@ class BackupTest extends MemoryClusters {
   void aManifestThatHoldsNullIsCalledDamaged() throws Exception {
     Files.writeString(folder.resolve("backup.json"), "null");
 
-    assertThatThrownBy(() -> BackupFolder.open(folder)).hasMessageContaining("is damaged");
+    assertThatThrownBy(() -> BackupFolder.open(new FolderPlace(folder)))
+        .hasMessageContaining("is damaged");
   }
 }

@@ -13,7 +13,7 @@ import picocli.CommandLine;
 class InterruptedBackupTest extends MemoryClusters {
   @Test
   void aBackupWhoseOnlyRunWasKilledIsNotRestored() throws IOException {
-    BackupFolder backup = BackupFolder.create(folder, null, 1000);
+    BackupFolder backup = BackupFolder.create(new FolderPlace(folder), null, 1000);
     try (PartWriter results = new PartWriter(backup, Kind.RESULTS)) {
       results.add(7, 1, "{}");
     }
@@ -30,7 +30,7 @@ class InterruptedBackupTest extends MemoryClusters {
     old.hidesSummaries = true;
 
     assertThatThrownBy(() -> old.backUpTo(folder)).hasMessageContaining("/v1/summary gave 404");
-    assertThat(BackupFolder.open(folder).contents().finished()).isFalse();
+    assertThat(BackupFolder.open(new FolderPlace(folder)).contents().finished()).isFalse();
   }
 
   @Test
@@ -38,7 +38,8 @@ class InterruptedBackupTest extends MemoryClusters {
     MemoryCluster old = found(START, MONTH_MS);
     publish(old, HOUR, 1);
     old.backUpTo(folder);
-    try (PartWriter results = new PartWriter(BackupFolder.open(folder), Kind.RESULTS)) {
+    try (PartWriter results =
+        new PartWriter(BackupFolder.open(new FolderPlace(folder)), Kind.RESULTS)) {
       results.add(START + HOUR, 1, old.publish(1));
     }
     MemoryCluster heir = heirAt(START + 2 * HOUR);

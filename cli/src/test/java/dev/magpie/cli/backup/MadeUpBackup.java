@@ -26,7 +26,7 @@ public final class MadeUpBackup {
       throws IOException {
     long windowMs = settings.layout().windowMs();
     FoldSettings fold = Context.foldSettings(settings);
-    BackupFolder backup = BackupFolder.create(folder, null, windowMs);
+    BackupFolder backup = BackupFolder.create(new FolderPlace(folder), null, windowMs);
     backup.setShape(StoredSummary.Shape.of(settings));
     try (PartWriter windows = new PartWriter(backup, Kind.SUMMARIES);
         PartWriter hours = new PartWriter(backup, Kind.HISTORY)) {

@@ -299,12 +299,29 @@ final class MemoryCluster implements AutoCloseable {
     return run(new RestoreCommand(), words).path("restored");
   }
 
+  JsonNode backUpTo(Place place) throws Exception {
+    BackupCommand command = new BackupCommand();
+    return run(command, List.of("--to", place.toString()), () -> command.backUpTo(place));
+  }
+
+  JsonNode restoreFrom(Place place, String... options) throws Exception {
+    List<String> words = new ArrayList<>(List.of(options));
+    words.addAll(List.of("--from", place.toString()));
+    RestoreCommand command = new RestoreCommand();
+    return run(command, words, () -> command.restoreFrom(place)).path("restored");
+  }
+
   private JsonNode run(Callable<Integer> command, List<String> words) throws Exception {
+    return run(command, words, command);
+  }
+
+  private JsonNode run(Object command, List<String> words, Callable<Integer> call)
+      throws Exception {
     List<String> all = new ArrayList<>(words);
     all.addAll(List.of("--json", "--url", api.url().toString()));
     StringWriter out = new StringWriter();
     new CommandLine(command).setOut(new PrintWriter(out)).parseArgs(all.toArray(String[]::new));
-    command.call();
+    call.call();
     return Json.MAPPER.readTree(out.toString());
   }
 

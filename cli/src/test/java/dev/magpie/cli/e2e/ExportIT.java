@@ -1,6 +1,7 @@
 package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
+import static dev.magpie.cli.e2e.S3Server.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -121,18 +122,6 @@ class ExportIT {
 
   private static Process start(String arguments, Path log) throws IOException {
     return launcher(arguments).redirectErrorStream(true).redirectOutput(log.toFile()).start();
-  }
-
-  /** The release's launcher, since it must find the libraries. */
-  private static ProcessBuilder launcher(String arguments) throws IOException {
-    ProcessBuilder program = new ProcessBuilder(("src/release/magpie " + arguments).split(" ", -1));
-    Map<String, String> environment = program.environment();
-    environment.keySet().removeIf(name -> name.startsWith("AWS_"));
-    environment.putAll(S3Server.ENVIRONMENT);
-    environment.put("JAVA_HOME", System.getProperty("java.home"));
-    environment.put("MAGPIE_LIB", Path.of("target/lib").toRealPath().toString());
-    environment.put("MAGPIE_JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1");
-    return program;
   }
 
   private static List<String> rows(String select) throws SQLException {

@@ -64,6 +64,7 @@ final class S3Server implements AutoCloseable {
         S3Client.builder()
             .endpointOverride(url)
             .forcePathStyle(true)
+            .serviceConfiguration(options -> options.chunkedEncodingEnabled(false))
             .region(Region.US_EAST_1)
             .credentialsProvider(
                 StaticCredentialsProvider.create(AwsBasicCredentials.create(KEY, SECRET)))
@@ -74,6 +75,18 @@ final class S3Server implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(dir.resolve("log").toFile())
             .start();
+  }
+
+  /** The release's launcher, since it must find the libraries. */
+  static ProcessBuilder launcher(String arguments) throws IOException {
+    ProcessBuilder program = new ProcessBuilder(("src/release/magpie " + arguments).split(" ", -1));
+    Map<String, String> environment = program.environment();
+    environment.keySet().removeIf(name -> name.startsWith("AWS_"));
+    environment.putAll(ENVIRONMENT);
+    environment.put("JAVA_HOME", System.getProperty("java.home"));
+    environment.put("MAGPIE_LIB", Path.of("target/lib").toRealPath().toString());
+    environment.put("MAGPIE_JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1");
+    return program;
   }
 
   static List<Integer> freePorts(int count) throws IOException {
@@ -99,6 +112,11 @@ final class S3Server implements AutoCloseable {
             throw new IOException(notYet);
           }
         });
+  }
+
+  /** As another tool would. */
+  void overwrite(String key, String text) {
+    client.putObject(put -> put.bucket(BUCKET).key(key), RequestBody.fromString(text));
   }
 
   /** Copies every object of the bucket. */
