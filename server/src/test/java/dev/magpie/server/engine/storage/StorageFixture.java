@@ -1,11 +1,14 @@
 package dev.magpie.server.engine.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.ThreadLoop;
 import dev.magpie.server.engine.storage.fleet.Bookies;
 import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Health;
+import dev.magpie.server.engine.storage.manifest.Segment;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -51,8 +54,16 @@ abstract class StorageFixture {
     StorageCluster.await(
         () -> health.choose(3).stream().filter(n -> health.of(n).isUp()).count() == 3);
     LogWriter writer = client.takeOver(log, epoch);
-    StorageCluster.await(() -> writer.copies() == 3);
+    StorageCluster.await(() -> allHaveTheMarker(client, log) && writer.copies() == 3);
     return writer;
+  }
+
+  /** Until then, the writer drops a member for a second of silence, as in a cold process. */
+  private static boolean allHaveTheMarker(StorageCluster.Client client, String log) {
+    Segment open = requireNonNull(client.store.manifests().known(log).open());
+    Bookies bookies = client.store.own().bookies();
+    return open.members().stream()
+        .noneMatch(node -> bookies.read(node, open.ledger(), 0, 1).join().isEmpty());
   }
 
   /**
