@@ -288,11 +288,12 @@ final class SenderProgress {
       markMs = Math.max(markMs, timeMs);
       markSequence = Math.min(markSequence, sequence);
     } else if (sequence > markSequence) {
-      if (timeMs < markMs) {
-        // It takes back what its earlier watermarks said of the missing batches too.
+      if (timeMs < markMs || !sendsWatermarks()) {
+        // Nothing vouches for the missing batches before its first, or before one that goes back.
+        long from = sendsWatermarks() ? window : Gap.PAST;
         gaps =
             gaps.stream()
-                .map(gap -> gap.withWindows(Math.min(gap.fromWindow(), window), gap.lastWindow()))
+                .map(gap -> gap.withWindows(Math.min(gap.fromWindow(), from), gap.lastWindow()))
                 .toList();
       }
       markMs = timeMs;

@@ -58,6 +58,16 @@ class SenderProgressTest {
   }
 
   @Test
+  void aFirstWatermarkEndsNoWindowWhileAnEarlierBatchIsMissing() {
+    group.save(group.batchOf(0, 10_010, 10_100), 10_100);
+    group.send(2, 10_200, 10_300);
+    assertThat(group.memory.senders().awaited(group.window).late()).isTrue();
+
+    group.save(group.batchOf(1, 9990, 10_200), 10_400);
+    assertThat(group.memory.senders().awaited(group.window).late()).isFalse();
+  }
+
+  @Test
   void aWindowBetweenTwoMissingBatchesIsAffirmed() {
     IntStream.range(0, 30).filter(i -> i != 5 && i != 25).forEach(this::sendSecond);
 
