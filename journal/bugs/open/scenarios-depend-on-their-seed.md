@@ -150,5 +150,4 @@ All 1,500 seeds of `CleanRestartScenariosTest` pass, where 3 of 600 failed in 0.
 The candidates are the logged time to catch up, and the watermarks that are now kept for each gap in a session's numbers.
 
 **That was partly luck.** On two commits of the same day one seed failed: 919 with 1,547 ms, and 1111 with 1,535 ms (at d73b4dc4), where 1,500 are allowed. At b2f2f1e3 all pass again, and nothing was fixed.
-In seed 1111 a result came 989 ms after the end of its one-second window. Logs move by the plan for 400 ms after a result (`isCheapToMove`), so one was claimed 65 ms after the next window's end and served at 116 ms. That group closed at 1,499 ms, and the others at 500. Why it waited so long after a move of 51 ms was not traced.
-Holding planned moves back near a window's end would avoid it. But a cluster whose results always come at that moment must still balance, so it needs more than one condition. It is not built.
+[The cause in seed 1111 is now fixed](../0.6/windows/planned-move-counts-as-outage.md).

@@ -40,6 +40,8 @@ final class OwnedLogs {
     }
   }
 
+  private record PlannedOffer(long epoch, long atMs) {}
+
   private final Context context;
   private final Loop loop;
   private final FailoverSettings settings;
@@ -48,6 +50,8 @@ final class OwnedLogs {
   private final Map<String, Owned> logs = new TreeMap<>();
   // For each log, the last epoch whose owner is known not to have opened it in time.
   private final Map<String, Long> unservedEpochs = new HashMap<>();
+  // For each log, the last such offer that this node has got.
+  private final Map<String, PlannedOffer> plannedOffers = new HashMap<>();
   // When even a second try was last slow.
   private long slowToOpenMs = Long.MIN_VALUE / 2;
 
@@ -83,7 +87,12 @@ final class OwnedLogs {
     }
     if (owned == null && ours) {
       boolean secondTry = Objects.equals(unservedEpochs.remove(log), ownership.epoch() - 1);
-      logs.put(log, new Owned(duties.beginTerm(log, ownership.epoch()), secondTry));
+      OwnerTerm term = duties.beginTerm(log, ownership.epoch());
+      PlannedOffer offer = plannedOffers.remove(log);
+      if (offer != null && offer.epoch == ownership.epoch() - 1) {
+        term.noteOfferedAt(offer.atMs);
+      }
+      logs.put(log, new Owned(term, secondTry));
     } else if (owned != null && owned.term.hasBeenOverFor(settings.timeoutMs() / 2)) {
       // The pause lets a writer that was fenced learn who did it, before it tries again.
       String reason = owned.term.endReason();
@@ -112,6 +121,10 @@ final class OwnedLogs {
    */
   boolean wasSlowToOpen() {
     return loop.nowMs() - slowToOpenMs < 2 * LogLimit.longestPauseMs(settings);
+  }
+
+  void notePlannedOffer(String log, long epoch) {
+    plannedOffers.put(log, new PlannedOffer(epoch, loop.nowMs()));
   }
 
   void noteOffer(String log, String node) {

@@ -54,6 +54,7 @@ public final class OwnerTerm {
   private volatile long appendDelayMs;
   private volatile long hinderedSinceMs;
   private volatile long ownedSinceMs;
+  private volatile long offeredMs = Long.MIN_VALUE / 2;
   private volatile long dueMs = Long.MAX_VALUE;
   private volatile long endedMs;
   private volatile int copies;
@@ -421,6 +422,16 @@ public final class OwnerTerm {
 
   public long ageMs() {
     return loop.nowMs() - beganMs;
+  }
+
+  /** The last owner offered the log by the plan at this time, and so was well. Thread-safe. */
+  void noteOfferedAt(long atMs) {
+    offeredMs = atMs;
+  }
+
+  /** Very long, unless the log came by such an offer. */
+  public long sinceOfferMs() {
+    return loop.nowMs() - offeredMs;
   }
 
   /** Counts from when this node got the log at the earliest, and only once it has served it. */

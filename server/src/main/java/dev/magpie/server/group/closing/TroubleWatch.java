@@ -95,13 +95,16 @@ public final class TroubleWatch {
   /**
    * A takeover is the first outage. A log without live senders is silent anyway, so it was
    * interrupted only if a seal is long overdue, or this node has started since its last entry.
+   *
+   * @param sinceOfferMs since the last owner offered the log by the plan. Its silence before that
+   *     left no backlog to wait for
    */
-  void noteTakeover(boolean newLog, long termAgeMs, long nodeStartedMs) {
+  void noteTakeover(boolean newLog, long termAgeMs, long sinceOfferMs, long nodeStartedMs) {
     long nowMs = context.timeMs();
-    rule.noteTakeover(
-        state.oldestOpen(), state.lastEntryMs(), state.caughtUpMs(), nowMs - termAgeMs, nowMs);
-    state.logCatchUpBy(this::caughtUpMs);
     long dueMs = Math.min(nowMs, rule.dueMs(state.oldestOpen()));
+    long servedMs = Math.max(state.lastEntryMs(), Math.min(dueMs, nowMs - sinceOfferMs));
+    rule.noteTakeover(state.oldestOpen(), servedMs, state.caughtUpMs(), nowMs - termAgeMs, nowMs);
+    state.logCatchUpBy(this::caughtUpMs);
     long silentMs = Math.min(dueMs, state.lastEntryMs());
     boolean wasDown =
         state.senders().hasLiveSenders()

@@ -106,7 +106,7 @@ public final class WindowSealer {
 
   /** Writes what must come before the term's first batch. */
   public void begin(long nodeStartedMs) {
-    trouble.noteTakeover(term.nextIndex() == 0, term.ageMs(), nodeStartedMs);
+    trouble.noteTakeover(term.nextIndex() == 0, term.ageMs(), term.sinceOfferMs(), nodeStartedMs);
     shortfalls.look(hasRoomForEvents());
     // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
     if (ration.take() || state.lostBelow() > state.oldestOpen()) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** All of this happens in window 1, which ends at 20 s. */
 class TroubleWatchTest {
   private static final long DUE_MS = 20_500;
+  private static final long NO_OFFER_MS = Long.MAX_VALUE / 2;
   private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false, false);
 
   private final Layout layout = Layout.of(10_000, 16, 16);
@@ -149,9 +150,18 @@ class TroubleWatchTest {
   @CsvSource({"true, false", "false, true"})
   void aLateTakeoverHoldsTheWindowButMarksItOnlyIfTheLogHadBegun(boolean newLog, boolean marked) {
     pass(9000);
-    watch.noteTakeover(newLog, 0, 0);
+    watch.noteTakeover(newLog, 0, NO_OFFER_MS, 0);
     assertThat(closesMs()).isGreaterThan(DUE_MS);
     assertThat(isCutShort()).isEqualTo(marked);
+  }
+
+  @Test
+  void aQuietLogThatMovesByThePlanHasHadAnOutageOnlySinceTheOffer() {
+    pass(9600);
+    state.sealBelow(1, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
+    pass(400);
+    watch.noteTakeover(false, 50, 70, 0);
+    assertThat(rule.caughtUpMs()).isEqualTo(timeMs - 70 + ClosingRule.CATCH_UP * 70);
   }
 
   private void pass(long ms) {
