@@ -103,7 +103,7 @@ export class Sender {
       clearTimeout(this.#timer);
       try {
         const unused = this.spool?.endNaming();
-        if (unused !== undefined) this.#gaps.addSpooled(unused);
+        if (unused !== undefined) this.#leaveUnused(unused);
         const dueAtMs = Math.min(this.#advance(), this.#advanceSpool());
         this.#timer = setTimeout(() => this.wake(), Math.max(0, dueAtMs - nowMs())).unref();
       } catch (failure) {
@@ -163,6 +163,15 @@ export class Sender {
       throw new Error("it did not greet");
     }
     return this.#heardAtMs + this.#connectTimeoutMs;
+  }
+
+  /**
+   * The watermark that went with that number was never sent.
+   * @param {number} sequence
+   */
+  #leaveUnused(sequence) {
+    this.#gaps.addSpooled(sequence);
+    [this.#sentWatermarkMs, this.#watermarkDue] = [NO_WATERMARK, true];
   }
 
   #advanceSpool() {

@@ -14,6 +14,14 @@ test("a slow greeting keeps the offset of a fast one", () => {
   }
 });
 
+test("a spooled event is dated across a suspend, but not by a clock that was only set right", () => {
+  for (const [offsetMs, systemMs, dateMs] of [[0, 61_000, 61_000], [-40_000, 61_000, 21_000], [-40_000, -39_000, -39_000], [40_000, 41_000, 41_000], [40_000, 1000, 41_000]]) {
+    const event = { recordedMs: 1000, systemMs };
+    ClusterClock.date(new ClusterClock(offsetMs, 0, 0), [event]);
+    assert.equal(event.timeMs ?? event.recordedMs + offsetMs, dateMs);
+  }
+});
+
 test("a slow first greeting gives its middle", () => {
   assert.equal(new ClusterClock(41_300, 0, 2600).offsetMs, 40_000);
 });

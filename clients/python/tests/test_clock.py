@@ -19,6 +19,11 @@ class ClockTest(unittest.TestCase):
             exact = ClusterClock(offset_ms, 0, 0, None)
             self.assertEqual(ClusterClock(offset_ms + 1500, 1000, 4000, exact).offset_ms, offset_ms)
 
+    def test_a_spooled_event_is_dated_across_a_suspend_but_not_by_a_clock_that_was_only_set_right(self):
+        for offset_ms, system_ms, date_ms in (0, 61_000, 61_000), (-40_000, 61_000, 21_000), (-40_000, -39_000, -39_000), (40_000, 41_000, 41_000), (40_000, 1000, 41_000):
+            (event,) = _clock.dated_by(ClusterClock(offset_ms, 0, 0, None), [(1000, None, b"acct", b"eu", 1, False, system_ms, None)])
+            self.assertEqual(event[0] + offset_ms if event[1] is None else event[1], date_ms)
+
     def test_a_slow_first_greeting_gives_its_middle(self):
         self.assertEqual(ClusterClock(41_300, 0, 2600, None).offset_ms, 40_000)
 

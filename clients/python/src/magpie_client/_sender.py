@@ -188,6 +188,8 @@ class Sender:
             was_naming = spool.is_naming()
             if (unused := spool.end_naming()) is not None:
                 self._gaps.add_spooled(unused)
+                # The watermark that went with that number was never sent.
+                self._sent_watermark_ms, self._watermark_due = _wire.NO_WATERMARK, True
             until_ms = min(until_ms, spool.advance(self._cut_buffer, self._nodes.current if link else None, self.is_in_trouble()))
             if was_naming and not spool.is_naming():
                 return
