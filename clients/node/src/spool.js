@@ -97,7 +97,8 @@ export class Spool {
     const isSlow = [...outbox.sent.values()].some((batch) => batch.events.length > 0 && batch.inFlight && now - batch.sentAtMs > SLOW_MS);
     this.#backlog.liveNode = node;
     this.#backlog.mustWait = isInTrouble || isSlow || outbox.batches().some(hasCopy);
-    const dueMs = this.#writeDueMs(this.#unwritten());
+    // A process that is ending may be killed next.
+    const dueMs = this.#writeDueMs(this.#unwritten(), isInTrouble && this.#writeAllAtMs < Infinity);
     if (now < dueMs) return Math.min(dueMs, now + TICK_MS);
     // While the disk fails, the buffer stays uncut, as it would without a spool.
     if (!this.#unwritten().some((batch) => batch.copy)) cutBuffer();
@@ -109,14 +110,17 @@ export class Spool {
     return this.#outbox.batches().filter((batch) => batch.events.length > 0 && !hasCopy(batch) && !this.holds(batch));
   }
 
-  /** @param {Batch[]} unwritten */
-  #writeDueMs(unwritten) {
+  /**
+   * @param {Batch[]} unwritten
+   * @param {boolean} isUrgent
+   */
+  #writeDueMs(unwritten, isUrgent) {
     const { buffer, batchEvents } = this.#outbox;
     const events = unwritten.reduce((sum, batch) => sum + batch.events.length, buffer.length);
     if (this.#isWriting || events === 0) return Infinity;
     const oldestMs = unwritten.reduce((least, batch) => Math.min(least, batch.events[0]?.recordedMs ?? least), buffer[0]?.recordedMs ?? Infinity);
     const isCrowded = 2 * this.#outbox.inMemory() >= this.#maxPending && events >= Math.min(batchEvents, this.#maxPending >> 2);
-    return Math.max(this.#retryAtMs, isCrowded ? 0 : Math.min(this.#writeAllAtMs, oldestMs + WRITE_AFTER_MS));
+    return Math.max(this.#retryAtMs, isUrgent || isCrowded ? 0 : Math.min(this.#writeAllAtMs, oldestMs + WRITE_AFTER_MS));
   }
 
   /** @param {Batch[]} batches */

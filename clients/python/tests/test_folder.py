@@ -9,7 +9,7 @@ from pathlib import Path
 from unittest import mock
 
 from magpie_client import _folder
-from magpie_client._folder import FileGone, Folder
+from magpie_client._folder import FileGone, Folder, shared_folder
 from magpie_client._spool_file import BatchName, Content
 
 SENT_AS = BatchName("0123456789abcdef", 7, 1000, 6)
@@ -30,7 +30,7 @@ class FolderTest(unittest.TestCase):
         self.spool = Path(folder.name)
 
     def folder(self, source="api-17", most_bytes=1 << 20):
-        return Folder(self.spool, source, most_bytes)
+        return Folder(shared_folder(self.spool, source), most_bytes)
 
     def test_a_kill_at_any_step_of_a_split_leaves_the_batch_or_all_its_parts(self):
         outcomes = set()

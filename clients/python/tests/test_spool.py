@@ -224,6 +224,19 @@ class SpoolTest(unittest.TestCase):
         leaving = [batch for batch in self.node.batches if batch.watermark_ms == _wire.LAST_WATERMARK]
         self.assertEqual({(batch.events, batch.sequence - batch.settled_below) for batch in leaving}, {(0, 0)})
 
+    def test_a_process_that_is_ending_writes_at_the_first_trouble(self):
+        self.patch(_spool, _WRITE_AFTER_MS=600_000)
+        client = self.client()
+        client.record("acct", "eu", 1)
+        client._sender().spool.expect_end()
+        self.wait_for_stats(client, spooled=1)
+
+    def test_a_worker_that_first_uses_the_client_at_its_exit_computes_no_hash(self):
+        client = self.client()
+        client._senders = {}
+        with mock.patch("hashlib.sha256", side_effect=AssertionError("under uWSGI that crashes")):
+            self.assertEqual(client.close(), Stats())
+
     def test_a_lookup_that_hangs_does_not_delay_the_writing(self):
         resolver_works = threading.Event()
         self.addCleanup(resolver_works.set)

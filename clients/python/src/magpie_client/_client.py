@@ -6,11 +6,11 @@ import os
 import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping
-from pathlib import Path
 
 from . import _uwsgi
 from ._courier import Courier
 from ._exit import at_exit
+from ._folder import shared_folder
 from ._labels import LabelCache, Labels, Value, checked_amount
 from ._nodes import ClusterPin
 from ._outbox import Stats
@@ -78,7 +78,8 @@ class Client:
             raise ValueError("spool_bytes must be a whole number above zero")
         credentials = Credentials(ca, token, token_file) if nodes[0].scheme == "https" else None
         settings = Settings(
-            source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes, LabelCache(labels), Path(spool).absolute() if spool else None, spool_bytes)
+            source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes, LabelCache(labels),
+            shared_folder(spool, source) if spool else None, spool_bytes)
         self._register(uuid.uuid4(), settings, ClusterPin(cluster), False)
         # uWSGI forks without Python's hooks, so there the first event starts all threads.
         if spool and not _uwsgi.is_server and (own := self._sender().spool):
@@ -228,6 +229,8 @@ def _flush_all() -> Callable[[], None]:
     """Returns what closes them in the rest of the time."""
     senders = [client._sender() for client in list(_open_clients.values())]
     for sender in senders:
+        if sender.spool:
+            sender.spool.expect_end()
         sender.send_now()
     deadline = time.monotonic() + _TIMEOUT
     for sender in filter(Sender.has_thread, senders):

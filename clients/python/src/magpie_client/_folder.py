@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from ._clock import now_ms
+from ._settings import FilePath
 from ._spool_file import BatchName, Content, SpoolFile
 
 _OWNER = re.compile("[0-9a-f]{16}")
@@ -27,9 +28,14 @@ class FileGone(Exception):
     """Another process may have the file, so this one must not send its events under a new name."""
 
 
+def shared_folder(spool: FilePath, source: str) -> Path:
+    """Call it when the client is made. uWSGI runs exit handlers after OpenSSL's own, and a hash then crashes the process."""
+    return Path(spool).absolute() / f"python-{hashlib.sha256(source.encode()).hexdigest()[:16]}"
+
+
 class Folder:
-    def __init__(self, spool: Path, source: str, most_bytes: int) -> None:
-        self._shared = spool / f"python-{hashlib.sha256(source.encode()).hexdigest()[:16]}"
+    def __init__(self, shared: Path, most_bytes: int) -> None:
+        self._shared = shared
         self.path = self._shared / secrets.token_hex(8)
         self._most_bytes = most_bytes
         self._used_bytes = 0

@@ -52,11 +52,12 @@ class Spool:
         self._log = log
         self._wake = wake
         self._max_pending = settings.max_pending
-        self._folder = Folder(path, settings.source, settings.spool_bytes)
+        self._folder = Folder(path, settings.spool_bytes)
         self._backlog = Backlog(settings, pin, self._folder, outbox, log)
         self._keeper = Keeper(self._folder, log, self._adopted_job)
         self._naming: _Naming | None = None
         self._is_writing = False
+        self._is_ending = False
         self._retry_at_ms = 0.0
         self._write_all_at_ms = math.inf
 
@@ -68,7 +69,12 @@ class Spool:
         if self._folder.others():
             self.start()
 
+    def expect_end(self) -> None:
+        """A process that is ending may be killed next, so from now on any trouble has its events written at once."""
+        self._is_ending = True
+
     def close_within(self, timeout_ms: float) -> None:
+        self.expect_end()
         self._write_all_at_ms = min(self._write_all_at_ms, now_ms() + min(_WRITE_AFTER_MS, timeout_ms - _LAST_WRITE_MS))
         self._retry_at_ms = min(self._retry_at_ms, self._write_all_at_ms)
 
@@ -87,7 +93,7 @@ class Spool:
         batches = [batch for batch in (*outbox.sent.values(), *outbox.ready) if batch.events]
         self._backlog.live_node = node
         self._backlog.must_wait = is_in_trouble or any(batch.has_copy() or (batch.in_flight and now - batch.sent_at_ms > _SLOW_MS) for batch in batches)
-        due_ms = self._write_due_ms(self._unwritten())
+        due_ms = self._write_due_ms(self._unwritten(), self._is_ending and is_in_trouble)
         if now < due_ms:
             return int(min(due_ms, now + _TICK_MS))
         # While the disk fails, the buffer stays uncut, as it would without a spool.
@@ -100,14 +106,14 @@ class Spool:
         batches = (*self._outbox.sent.values(), *self._outbox.ready)
         return [batch for batch in batches if batch.events and not batch.has_copy() and not self.holds(batch)]
 
-    def _write_due_ms(self, unwritten: list[Batch]) -> float:
+    def _write_due_ms(self, unwritten: list[Batch], is_urgent: bool) -> float:
         buffer = self._outbox.buffer
         firsts = [batch.events[0] for batch in unwritten] + buffer[:1]
         if self._is_writing or not firsts:
             return math.inf
         events = len(buffer) + sum(len(batch.events) for batch in unwritten)
         is_crowded = 2 * self._outbox.in_memory() >= self._max_pending and events >= min(self._outbox.batch_events, self._max_pending // 4)
-        return max(self._retry_at_ms, 0 if is_crowded else min(self._write_all_at_ms, min(event[0] for event in firsts) + _WRITE_AFTER_MS))
+        return max(self._retry_at_ms, 0 if is_urgent or is_crowded else min(self._write_all_at_ms, min(event[0] for event in firsts) + _WRITE_AFTER_MS))
 
     def _write(self, batches: list[Batch]) -> None:
         sequences = {id(batch): sequence for sequence, batch in self._outbox.sent.items()}
