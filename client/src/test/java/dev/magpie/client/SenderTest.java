@@ -40,6 +40,7 @@ class SenderTest {
     final Node c = host.node("c");
     final Outbox outbox;
     final List<Outcome> outcomes = new ArrayList<>();
+    final List<SentBatch> settled = new ArrayList<>();
     final Sender sender;
     long recorded;
 
@@ -53,7 +54,11 @@ class SenderTest {
 
     World(long seed, long intervalMs, List<String> urls, @Nullable String clusterId, long buffer) {
       outbox = new Outbox(buffer);
-      BatchListener listener = (batch, outcome) -> outcomes.add(outcome);
+      BatchListener listener =
+          (batch, outcome) -> {
+            outcomes.add(outcome);
+            settled.add(batch);
+          };
       Settings settings =
           new Settings("s", "stamped:x", urls, clusterId, true, intervalMs, 600, listener);
       sender = new Sender(settings, host, outbox, new SplittableRandom(seed));
@@ -318,6 +323,22 @@ class SenderTest {
     assertThat(eventsByHalfSecond[16] + eventsByHalfSecond[17]).isLessThan(200 * 2200);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000, 2000, 4000})
+  void aBatchTellsHowMuchLongerItsEventsMayHaveWaitedAtTheNodesWish(int wishedMs) {
+    long mostBeyondMs = Long.MIN_VALUE;
+    for (int seed = 0; seed < 50; seed++) {
+      World world = new World(seed, 500);
+      world.a.wishedIntervalMs = wishedMs;
+      world.load(30_100);
+      for (SentBatch batch : world.settled) {
+        long waitedMs = batch.firstSentMs - batch.earliestMs();
+        mostBeyondMs = Math.max(mostBeyondMs, waitedMs - batch.askedWaitMs());
+      }
+    }
+    assertThat(mostBeyondMs).isBetween(400L, 550L);
+  }
+
   @Test
   void aClientWithFewEventsKeepsALongerIntervalUntilTheWindowsEnd() {
     for (int seed = 0; seed < 50; seed++) {
@@ -489,6 +510,22 @@ class SenderTest {
     world.host.recordedUntilMs = 13_000;
     world.host.run(1_000);
     world.assertWatermarksHoldFor(10_000);
+  }
+
+  @Test
+  void slowReceiptsDoNotPutOffTheCutThatBringsALateWatermark() {
+    for (int seed = 0; seed < 50; seed++) {
+      World world = new World(seed, 500);
+      world.a.wishedIntervalMs = 2000;
+      world.load(19_000);
+      world.a.saveMs = 700;
+      world.a.heldEveryMs = 100;
+      world.host.recordedUntilMs = 19_990;
+      world.load(1_500);
+      world.host.recordedUntilMs = Long.MAX_VALUE;
+      world.load(4_000);
+      assertThat(world.doneAtMs(20_000)).isBetween(20_500L, 20_710L);
+    }
   }
 
   @Test

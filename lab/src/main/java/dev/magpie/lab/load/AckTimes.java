@@ -25,8 +25,8 @@ public final class AckTimes implements BatchListener {
   /** How long a batch that is settled now has waited since it should have been sent. */
   public static long sinceDueMs(SentBatch batch, Duration batchInterval, long nowMs) {
     // When all is well, no event waits longer than this for its batch to leave.
-    long dueMs =
-        batch.earliestMs() + MagpieClient.longestWait(batchInterval).toMillis() + Pacer.TICK_MS;
+    long waitMs = MagpieClient.longestWait(batchInterval).toMillis() + batch.askedWaitMs();
+    long dueMs = batch.earliestMs() + waitMs + Pacer.TICK_MS;
     return Math.max(batch.tookMs(), nowMs - dueMs);
   }
 
