@@ -51,6 +51,7 @@ final class HttpSenders {
   private final Traffic traffic;
   private final SplittableRandom seeds;
   private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean orderly;
   private volatile boolean stopping;
   private volatile boolean abandoning;
 
@@ -71,6 +72,15 @@ final class HttpSenders {
 
   boolean hasStarted() {
     return !threads.isEmpty();
+  }
+
+  /**
+   * They then only repeat batches, and neither misdate events nor leave a number out. Where no
+   * other load outweighs them, either would leave the window unaffirmed, and rightly cut short.
+   */
+  void startOrderly() {
+    orderly = true;
+    start();
   }
 
   void start() {
@@ -130,7 +140,7 @@ final class HttpSenders {
         long madeMs = notebook.nowMs();
         Batch batch = nextBatch();
         lastReceipt = null;
-        switch (random.nextInt(20)) {
+        switch (orderly ? -1 : random.nextInt(20)) {
           case 0 -> sendInvalid(batch);
           case 1, 2 -> sendImpatiently(batch);
           default -> sendUntilAnswered(batch);
@@ -178,7 +188,7 @@ final class HttpSenders {
 
     /** Some batches straddle several windows, sealed ones and far future ones among them. */
     private Batch nextBatch() {
-      long scatterMs = random.nextInt(4) == 0 ? 3 * layout.windowMs() : 1;
+      long scatterMs = !orderly && random.nextInt(4) == 0 ? 3 * layout.windowMs() : 1;
       List<Event> events = new ArrayList<>();
       for (int i = random.nextInt(30); i >= 0; i--) {
         events.add(traffic.next().event(notebook.nowMs() + random.nextLong(-scatterMs, scatterMs)));

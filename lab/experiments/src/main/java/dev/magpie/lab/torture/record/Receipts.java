@@ -18,12 +18,18 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 
 /** Writes down how each batch ended. Acknowledged ones are summed into cells. Thread-safe. */
 public final class Receipts implements BatchListener {
   /** Sources with names that begin like this test the rules, and stay out of the figures. */
   static final String ODD_SOURCE = "odd-";
+
+  /** For this part of a window, while the last one closes, the processors are the clients'. */
+  private static final int QUIET_ONE_IN = 20;
 
   private record Place(long window, int group) {}
 
@@ -39,6 +45,9 @@ public final class Receipts implements BatchListener {
   private final MissedEvents missed = new MissedEvents();
   private final Histogram lastSecond = Timings.histogram();
   private final Histogram wholeRun = Timings.histogram();
+  private final BlockingQueue<Runnable> sums = new LinkedBlockingQueue<>();
+  private final AtomicLong unsummed = new AtomicLong();
+  private volatile boolean aside;
   private long redated;
   private long lastReceiptMs;
   private long silenceMs;
@@ -50,10 +59,43 @@ public final class Receipts implements BatchListener {
     this.notebook = notebook;
   }
 
+  /**
+   * Moves the hashing of the clients' events to a thread of its own. It costs more than sending
+   * them, and would hold up the last batches of a window, which no real client's listener does.
+   */
+  void sumAside() {
+    aside = true;
+    notebook.start(
+        "sums",
+        Promise.NONE_LOST,
+        () -> {
+          while (true) {
+            Runnable sum = sums.take();
+            long intoWindowMs = Math.floorMod(notebook.nowMs(), layout.windowMs());
+            long quietMs = layout.windowMs() / QUIET_ONE_IN - intoWindowMs;
+            if (quietMs > 0) {
+              Thread.sleep(quietMs);
+            }
+            sum.run();
+            unsummed.decrementAndGet();
+          }
+        });
+  }
+
+  boolean areSummed() {
+    return unsummed.get() == 0;
+  }
+
   @Override
   public void settled(SentBatch batch, Outcome outcome) {
     if (outcome instanceof Outcome.Saved saved) {
-      acknowledged(batch.decodeBare(), saved.receipt());
+      Runnable sum = () -> acknowledged(batch.decodeBare(), saved.receipt());
+      if (aside) {
+        unsummed.incrementAndGet();
+        sums.add(sum);
+      } else {
+        sum.run();
+      }
       if (!batch.id().source().startsWith(ODD_SOURCE)) {
         time(batch, saved.receipt());
       }

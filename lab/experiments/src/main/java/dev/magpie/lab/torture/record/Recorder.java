@@ -51,6 +51,9 @@ public final class Recorder implements AutoCloseable {
     long seed = plan.seed() + plan.part().number();
     awaitFirstResult(target);
     receipts = new Receipts(layout, plan.batchInterval(), notebook);
+    if (!duties.oddSenders()) {
+      receipts.sumAside();
+    }
     List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
     fleet =
         new SourceClients(
@@ -112,7 +115,7 @@ public final class Recorder implements AutoCloseable {
       // Only they check that receipts repeat. They must not hold up the load's last result.
       long ended = layout.windowOf(notebook.nowMs()) - 1;
       await(() -> readers.newest() >= ended, deadlineMs);
-      httpSenders.start();
+      httpSenders.startOrderly();
       Thread.sleep(SECOND_MS);
     }
     httpSenders.stop();
@@ -125,6 +128,9 @@ public final class Recorder implements AutoCloseable {
     long dropped = fleet.finish(Duration.ZERO).dropped();
     httpSenders.abandonRest();
     wrongClocks.abandonRest();
+    if (!await(receipts::areSummed, deadlineMs)) {
+      notebook.cannotTell(Promise.NONE_LOST, "some receipts were not summed in time");
+    }
     long lastWindow = Auditor.lastWindowOf(layout, notebook.nowMs());
     auditor.endWith(lastWindow);
     if (!await(auditor::isDone, Math.max(deadlineMs, layout.endOf(lastWindow + 1)))) {
@@ -200,11 +206,12 @@ public final class Recorder implements AutoCloseable {
       notebook.say(
           String.format(
               Locale.ROOT,
-              "%,d saved/s, slowest receipt %,d ms, %,d pending; windows behind: %d shown, %d"
-                  + " checked",
+              "%,d saved/s, slowest receipt %,d ms, %,d pending, generator up to %,d ms late;"
+                  + " windows behind: %d shown, %d checked",
               saved * SECOND_MS / (notebook.nowMs() - startMs),
               slowestMs,
               fleet.stats().pending(),
+              pacer.takeLagMs(),
               ended - readers.newest(),
               ended - auditor.audited()));
     }
