@@ -14,6 +14,10 @@ public final class Steps {
 
   private Steps() {}
 
+  public static boolean areLogged() {
+    return LOG.isDebugEnabled();
+  }
+
   /** For a step of a takeover, which is put down to the window whose end is nearest. */
   public static void note(Context context, String step, Object subject) {
     if (LOG.isDebugEnabled()) {

@@ -56,6 +56,7 @@ public final class WindowSealer {
   private final Shortfalls shortfalls;
   private final ServedTime served;
   private final Ration ration;
+  private final WaitTrace trace = new WaitTrace();
   // Since when its node has been seen not to know the time.
   private long behindSinceMs = Long.MAX_VALUE;
   private long trimmedAtMs;
@@ -131,6 +132,7 @@ public final class WindowSealer {
 
   /** To be called for each batch that the log takes. */
   public void noteArrival(Batch batch, OpenWindows open, long nowMs) {
+    trace.noteArrival(batch);
     boolean punctual =
         Fingerprint.namesSpans(batch.id())
             ? state.senders().roster().wasPunctual(batch.id().source()) && !isStraggler(batch, open)
@@ -190,11 +192,15 @@ public final class WindowSealer {
     WindowJudge.FirstOpen first = judge.firstOpen(progressMs);
     if (first.window() > state.oldestOpen()
         && (isHeldUp.getAsBoolean() || shortfalls.awaitsRollCall(first.window()))) {
+      trace.noteWait(first.window() - 1, state.senders());
       return context.timeMs() + WindowJudge.STEP_MS;
     }
     if (first.window() > state.oldestOpen() && ration.take()) {
-      Steps.note(context, first.window() - 1, "closed", term.log());
+      String wait = trace.take(first.window() - 1, state.senders(), layout);
+      Steps.note(context, first.window() - 1, "closed", term.log() + " " + wait);
       sealBelow(first.window());
+    } else if (context.timeMs() >= layout.endOf(first.window())) {
+      trace.noteWait(first.window(), state.senders());
     }
     return first.closesMs();
   }

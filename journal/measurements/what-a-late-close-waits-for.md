@@ -1,0 +1,10 @@
+# What a late close waits for
+
+Status: a measurement.
+
+## The question
+
+[On forty machines](where-the-time-goes.md#with-only-fit-senders) at 150 M events a second, half of all groups closed late in the bad windows, on servers with two cores idle.
+Which senders did they wait for, and were those senders' last batches made late, or held up on their way?
+The tail is a matter of the number of machines, and ten did not show it. So this takes forty servers, and about sixty senders with eight cores each, without a replay.
+Each close now logs its last awaited sources and when their last batch was made, and the senders' machines are sampled as the servers are.
