@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * credit by itself, so it also bounds the memory of all that are unanswered. Thread-safe.
  */
 public final class Inbox {
-  /** About three seconds of a group's traffic at the reference load: enough to span a takeover. */
-  private static final int MAX_BYTES = 16 << 20;
+  /** After a move, it takes what the credit of the new owner and of the former one lets in. */
+  private static final int MAX_BYTES = 32 << 20;
 
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;

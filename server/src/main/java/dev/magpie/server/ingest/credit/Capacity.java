@@ -22,8 +22,8 @@ public record Capacity(long nodeBytes, long groupBytes, long bufferedBytes) {
   private static final int BUSY_GROUPS = 3;
 
   /**
-   * A group's owner lets 12.5 MB of one token wait for its log, and refuses more. This leaves some
-   * of that for what other nodes forward.
+   * A group's owner lets up to 25 MB of one token wait for its log, and refuses more. This leaves
+   * most of that for what other nodes forward.
    */
   private static final long MOST_GROUP_BYTES = 10 << 20;
 
