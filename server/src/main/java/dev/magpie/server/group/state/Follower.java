@@ -60,7 +60,7 @@ public final class Follower {
 
   public Follower(Context context, int group, GroupMemory memory, LongSupplier published) {
     this.memory = memory;
-    this.lease = memory.newLease();
+    this.lease = memory.newLease(this::forget);
     this.context = context;
     this.group = group;
     this.log = new GroupLog(context, group);
@@ -70,6 +70,14 @@ public final class Follower {
   /** Holds the memory of the replays, and then of the owner. Close it when both are over. */
   public GroupMemory.Lease lease() {
     return lease;
+  }
+
+  /** An owner has taken its room. A replay that is running asks for room with its next entry. */
+  private synchronized void forget() {
+    if (term == null && last.isDone()) {
+      followed = null;
+      last = CompletableFuture.completedFuture(null);
+    }
   }
 
   /** When it last replayed an entry for a new owner. */
@@ -96,7 +104,13 @@ public final class Follower {
           context
               .askOwner(Context.groupLog(group), new Snapshot.Query(group), Snapshot.TIMEOUT_MS)
               .thenCompose(this::beginWith)
-              .handle((loaded, failure) -> null);
+              .handle(
+                  (loaded, failure) -> {
+                    if (failure != null) {
+                      Steps.note(context, "lacking", Context.groupLog(group) + ", " + failure);
+                    }
+                    return null;
+                  });
     } else if (followed != null
         && followed.equals(loadedMark)
         && mark.writer() == followed.writer()

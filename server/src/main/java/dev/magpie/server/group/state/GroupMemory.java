@@ -15,6 +15,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one account of the heap that a node's groups take. Whatever holds a group's state holds a
@@ -26,6 +27,9 @@ import java.util.function.Supplier;
  * admission was charged, so such a takeover never waits. Any other may: the log may come from a
  * larger node, or too many nodes may be gone. It then goes ahead of all admissions, and gets the
  * memory that the seals of this node's other groups set free.
+ *
+ * <p>A standby borrows whatever is unused, since owners seldom need half of their allowances, and a
+ * node that has gained groups has nothing else. It loses its state when an owner needs the room.
  */
 public final class GroupMemory {
   /** A replay would take more than can be had now. */
@@ -129,9 +133,15 @@ public final class GroupMemory {
     return used;
   }
 
-  /** It starts empty, and gets only what the owners' allowances leave over. */
-  synchronized Lease newLease() {
+  /** It starts empty. */
+  Lease newLease() {
+    return newLease(null);
+  }
+
+  /** Until it is needed for a term, others may take its room. {@code recall} is then run. */
+  synchronized Lease newLease(@Nullable Runnable recall) {
     Lease lease = new Lease();
+    lease.recall = recall;
     leases.add(lease);
     return lease;
   }
@@ -139,7 +149,8 @@ public final class GroupMemory {
   /** One holder's part of the account. */
   public final class Lease {
     private volatile long held;
-    private boolean early = true;
+    // Present while it only borrows.
+    private @Nullable Runnable recall;
     private boolean owner;
     private volatile boolean closed;
     // What the last replay that ran short asked for.
@@ -151,7 +162,7 @@ public final class GroupMemory {
     public void becomeOwner() {
       synchronized (GroupMemory.this) {
         owner = true;
-        early = false;
+        recall = null;
         ownedGroups++;
       }
     }
@@ -162,13 +173,21 @@ public final class GroupMemory {
       if (size == held) {
         return true;
       }
+      List<Runnable> recalls = new ArrayList<>();
       synchronized (GroupMemory.this) {
-        boolean fits = size < held || fits(size);
-        if (fits) {
-          resize(size);
+        if (size > held && !fits(size)) {
+          return false;
         }
-        return fits;
+        for (Lease other : leases) {
+          if (recall == null && used - held + size > capacity && other.borrowed() > 0) {
+            other.resize(0);
+            recalls.add(other.recall);
+          }
+        }
+        resize(size);
       }
+      recalls.forEach(Runnable::run);
+      return true;
     }
 
     /** For a replay, which must be thrown away if this fails. */
@@ -208,7 +227,7 @@ public final class GroupMemory {
      */
     <T> CompletableFuture<T> insist(OwnerTerm term, Supplier<CompletableFuture<T>> replay) {
       synchronized (GroupMemory.this) {
-        early = false;
+        recall = null;
       }
       return replay
           .get()
@@ -281,13 +300,12 @@ public final class GroupMemory {
     }
 
     private boolean fits(long size) {
-      long taken = used;
-      if (early) {
-        for (Lease other : leases) {
-          taken += other.owner ? Math.max(0, allowance() - other.held) : 0;
-        }
-      }
-      return !closed && hasTurn() && taken - held + size <= capacity;
+      long lentBytes = recall == null ? leases.stream().mapToLong(Lease::borrowed).sum() : 0;
+      return !closed && hasTurn() && used - lentBytes - held + size <= capacity;
+    }
+
+    private long borrowed() {
+      return recall == null ? 0 : held;
     }
 
     private boolean hasTurn() {

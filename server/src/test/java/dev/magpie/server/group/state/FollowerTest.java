@@ -234,6 +234,35 @@ class FollowerTest {
   }
 
   @Test
+  void aStandbyKeepsItsSnapshotInRoomThatItsNodesOwnersLeaveUnused() {
+    Standby standby = new Standby();
+    standby.newOwner().resize(1 << 20);
+    standby.answer.complete(snapshot());
+    save("later");
+    log.firstRead = Long.MAX_VALUE;
+
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "before", "later");
+    assertThat(log.firstRead).isEqualTo(log.entries.size() - 1);
+  }
+
+  @Test
+  void anOwnerThatNeedsThatRoomGetsItAndTheStandbyReplaysTheLog() {
+    Standby standby = new Standby();
+    GroupMemory.Lease neighbour = standby.newOwner();
+    standby.answer.complete(snapshot());
+    assertThat(standby.memory.usedBytes()).isPositive();
+
+    assertThat(neighbour.tryResize(Standby.CAPACITY)).isTrue();
+    assertThat(standby.memory.usedBytes()).isEqualTo(Standby.CAPACITY);
+
+    neighbour.close();
+    save("later");
+    log.firstRead = Long.MAX_VALUE;
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "before", "later");
+    assertThat(log.firstRead).isLessThan(log.entries.size() - 1);
+  }
+
+  @Test
   void aSnapshotOfEntriesThatAnotherWriterHasReplacedIsNotUsed() {
     Standby standby = new Standby();
     standby.answer.complete(snapshot());
@@ -300,6 +329,8 @@ class FollowerTest {
 
   /** It has asked for a snapshot of window 1, which has one batch. */
   private final class Standby {
+    static final long CAPACITY = 1 << 30;
+    final GroupMemory memory = new GroupMemory(CAPACITY, () -> 0, 0);
     final CompletableFuture<Snapshot> answer = new CompletableFuture<>();
     final Follower follower;
 
@@ -328,8 +359,15 @@ class FollowerTest {
               context.clock(),
               context.compute(),
               context.heap());
-      follower = new Follower(asking, 0, new GroupMemory(1 << 30, () -> 0, 0), () -> 0);
+      follower = new Follower(asking, 0, memory, () -> 0);
       assertThat(follower.follow(log.mark())).isNotDone();
+    }
+
+    /** The one group that is planned for, whose allowance leaves little over. */
+    GroupMemory.Lease newOwner() {
+      GroupMemory.Lease lease = memory.newLease();
+      lease.becomeOwner();
+      return lease;
     }
 
     List<String> knownAfterTakeOver() {
