@@ -63,6 +63,10 @@ final class NodeBook {
     return failure != null && nowMs < failure.atMs + failure.shunMs;
   }
 
+  boolean trustsSeveral(long nowMs) {
+    return known.stream().filter(url -> !shuns(url, nowMs)).limit(2).count() > 1;
+  }
+
   /**
    * The preferred node, or any in good standing, so that a dead node's clients spread out; else
    * each in turn.

@@ -44,8 +44,8 @@ final class Patience {
   }
 
   /** While a result waits for this client. At other times a move is only a cost. */
-  private long hurriedTimeoutMs() {
-    return timeoutMs(minTimeoutMs * 5 / 8);
+  private long hurriedMinTimeoutMs() {
+    return minTimeoutMs * 5 / 8;
   }
 
   /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
@@ -56,7 +56,15 @@ final class Patience {
 
   /** How long the current node may be silent before the client asks another. */
   long silenceMs(boolean hurried) {
-    return atMostLongest(quietMs + (hurried ? hurriedTimeoutMs() : timeoutMs()));
+    return atMostLongest(quietMs + timeoutMs(hurried ? hurriedMinTimeoutMs() : minTimeoutMs));
+  }
+
+  /**
+   * The same while a result waits, for a client that can ask without moving. What it has learnt of
+   * slow receipts does not count then: the most patient of a group's clients would set the time.
+   */
+  long leastSilenceMs(boolean hurried) {
+    return atMostLongest(quietMs + (hurried ? hurriedMinTimeoutMs() : minTimeoutMs));
   }
 
   /**

@@ -58,10 +58,14 @@ final class Route {
   private long keepOldestUntilMs;
   private @Nullable Greeted spare;
   private long keepSpareUntilMs;
+  private boolean takesQuestions;
+  // The last node that was named as the owner, in a hint or an answer.
+  private @Nullable String named;
   // Of the present silence: whether the spare has answered, the owner that it has named, and when
-  // the current node is left in any case.
+  // the current node is left: unless it is named as the owner, and in any case.
   private boolean answered;
   private @Nullable String owner;
+  private long patientUntilMs;
   private long leaveAtMs;
   // Unless it is given, that of the first greeting, which comes from a given URL. Any address can
   // lead to a node of another cluster, whose receipts would be for events that our results never
@@ -98,6 +102,15 @@ final class Route {
 
   boolean searching() {
     return searching;
+  }
+
+  /** Whether a silence would lead to a question to another node, and it has not just moved. */
+  boolean canAsk(long nowMs) {
+    return discover && takesQuestions && previous == null && nodes.trustsSeveral(nowMs);
+  }
+
+  boolean hasSpare() {
+    return spare != null;
   }
 
   /** Does what is due, and returns when more will be. */
@@ -137,6 +150,7 @@ final class Route {
   /** Time in which this process stood still is not held against a node. */
   void excuse(long stalledMs) {
     connectAtMs += candidates.isEmpty() && spare == null ? 0 : stalledMs;
+    patientUntilMs += stalledMs;
     leaveAtMs += stalledMs;
   }
 
@@ -147,6 +161,7 @@ final class Route {
           generation = greeting.generation();
           closeSpare();
         }
+        takesQuestions = greeting.form() >= Batch.CODED_FORM;
         // Now that it knows the source, it names the next owner of its group first.
         nodes.prefer(discover ? greeting.nodes() : List.of());
       }
@@ -202,12 +217,19 @@ final class Route {
       return;
     }
     answered = true;
-    if (url == null || url.equals(link.url())) {
+    boolean isNews = url != null && !url.equals(named);
+    named = url;
+    if (url == null) {
+      leaveAtMs = Math.min(leaveAtMs, patientUntilMs);
+    } else if (url.equals(link.url())) {
       moveTo(spare, nowMs);
     } else if (!url.equals(current.url()) && !nodes.shuns(url, nowMs)) {
       closeSpare();
       owner = url;
       approach(url, nowMs);
+    } else if (!url.equals(current.url()) && isNews) {
+      // A new owner may have been too busy to greet. The spare passes the batches on to it.
+      moveTo(spare, nowMs);
     }
   }
 
@@ -225,6 +247,7 @@ final class Route {
       hintsFromMs = nowMs + random.nextLong(HINT_GAP_MS);
     }
     current = next.link;
+    takesQuestions = next.greeting.form() >= Batch.CODED_FORM;
     endSearch();
     mover.moved(next.greeting, next.atMs);
   }
@@ -241,6 +264,9 @@ final class Route {
     if (searching) {
       nodes.forgive(link.url());
       endSearch();
+      if (spare != null && spare.link.url().equals(link.url())) {
+        closeSpare();
+      }
     }
   }
 
@@ -254,6 +280,7 @@ final class Route {
 
   /** The current node names a better one. */
   void hinted(@Nullable String url, long nowMs) {
+    named = url == null ? named : url;
     if (url != null
         && discover
         && candidates.isEmpty()
@@ -266,12 +293,13 @@ final class Route {
   }
 
   /** The current node has saved nothing for too long. It is used until another takes its place. */
-  void stalled(long stayUntilMs, long nowMs) {
+  void stalled(long bearUntilMs, long stayUntilMs, long nowMs) {
     if (current != null) {
       LOG.debug("{} saves nothing; looking for another node", current.url());
       nodes.failed(current.url(), nowMs);
       patience.timedOut();
       searching = true;
+      patientUntilMs = bearUntilMs;
       leaveAtMs = stayUntilMs;
       connectAtMs = candidates.isEmpty() ? nowMs : connectAtMs;
       if (spare != null) {

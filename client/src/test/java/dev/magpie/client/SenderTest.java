@@ -1202,6 +1202,35 @@ class SenderTest {
   }
 
   @Test
+  void slowReceiptsDoNotDelayTheNewsOfASuccessorWhileAResultWaits() {
+    World world = atItsOwner(1);
+    world.load(SimulatedHost.WINDOW_MS - 4100);
+    world.a.saveMs = 1500;
+    world.load(3000 - 20);
+    world.a.state = State.PAUSED;
+    world.host.makeOwner("c");
+    world.load(400);
+
+    assertThat(world.sender.node()).contains("c");
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void aSuccessorThatWasTooBusyToGreetIsReachedThroughAnotherNode() {
+    World world = atItsOwner(1);
+    world.a.wishedIntervalMs = 200;
+    world.load(1000);
+    world.a.state = State.PAUSED;
+    world.c.state = State.PAUSED;
+    world.host.makeOwner("c");
+    // The next cut, its least timeout, and the doubled one.
+    world.load(200 + 600 + 1200 + 20);
+
+    assertThat(world.sender.node()).contains("b");
+    world.assertAllSavedOnce();
+  }
+
+  @Test
   void aClientThatAloneCannotReachItsOwnerGoesRoundItWhileItsWindowWaits() {
     for (int wishedMs : new int[] {0, 1000}) {
       World world = atItsOwner(1);
