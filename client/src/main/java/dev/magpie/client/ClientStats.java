@@ -2,11 +2,11 @@ package dev.magpie.client;
 
 /**
  * What became of a client's events so far. Each call to {@code record} is counted in exactly one of
- * {@code saved}, {@code pending}, {@code dropped}, {@code invalid}, {@code refused} and {@code
- * unknown}.
+ * {@code saved}, {@code pending}, {@code spooled}, {@code dropped}, {@code invalid}, {@code
+ * refused} and {@code unknown}.
  *
  * @param redated the saved events that count in another window than their own
- * @param pending buffered, or sent and not yet answered
+ * @param pending buffered, or sent and not yet answered, and not on disk
  * @param dropped never sent, because the buffer was full or the client closed
  * @param invalid never sent, because a field broke the rules
  * @param refused sent, and certainly not saved
@@ -15,6 +15,8 @@ package dev.magpie.client;
  * @param moves how often the client changed its connection
  * @param ignored labels and amounts without which their events were sent, because they broke the
  *     rules or the cluster's upgrade is not finalized
+ * @param spooled on disk, and not answered yet. Events that an earlier process left there enter the
+ *     counts when this client takes them over
  */
 public record ClientStats(
     long saved,
@@ -27,10 +29,11 @@ public record ClientStats(
     long bufferedBytes,
     long retries,
     long moves,
-    long ignored) {
+    long ignored,
+    long spooled) {
   public static final ClientStats NONE = new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
-  /** With nothing ignored. */
+  /** With nothing ignored or spooled. */
   public ClientStats(
       long saved,
       long redated,
@@ -53,6 +56,7 @@ public record ClientStats(
         bufferedBytes,
         retries,
         moves,
+        0,
         0);
   }
 
@@ -73,6 +77,7 @@ public record ClientStats(
         bufferedBytes + other.bufferedBytes,
         retries + other.retries,
         moves + other.moves,
-        ignored + other.ignored);
+        ignored + other.ignored,
+        spooled + other.spooled);
   }
 }

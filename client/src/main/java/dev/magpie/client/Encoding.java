@@ -21,6 +21,7 @@ final class Encoding {
    */
   private static final int OFFERS_TO_IGNORE = 32;
 
+  private boolean avoidsColumns;
   private boolean coded;
   private ListProgress held = ListProgress.NONE;
   private @Nullable SharedList shared;
@@ -28,6 +29,11 @@ final class Encoding {
   private NameList list = NameList.NONE;
   private long retiredId = NameList.NO_ID;
   private int offersToIgnore;
+
+  /** A spool sends a batch again with another head, which the padding of columns does not allow. */
+  void avoidColumns() {
+    avoidsColumns = true;
+  }
 
   void learnForm(int form) {
     coded = form >= Batch.CODED_FORM;
@@ -85,9 +91,18 @@ final class Encoding {
   }
 
   byte[] encode(
-      BatchBuilder events, BatchId id, long settledBelow, long stampMs, long markMs, int backlog) {
-    return coded
-        ? events.toCoded(id, settledBelow, stampMs, markMs, backlog, listFor(events), held)
+      BatchBuilder events,
+      BatchId id,
+      long settledBelow,
+      long stampMs,
+      long markMs,
+      int backlog,
+      NameList used) {
+    if (coded) {
+      return events.toCoded(id, settledBelow, stampMs, markMs, backlog, used, held);
+    }
+    return avoidsColumns
+        ? events.toRows(id, settledBelow, stampMs, markMs)
         : events.toColumns(id, settledBelow, stampMs, markMs);
   }
 }

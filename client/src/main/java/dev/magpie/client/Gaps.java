@@ -10,9 +10,18 @@ final class Gaps {
 
   private static final long NONE = Long.MAX_VALUE;
 
+  private long openMs = OPEN_MS;
   private long first = NONE;
   private long last;
   private long closeAtMs;
+
+  /**
+   * For a cluster that remembers a gap once it has seen it, as from format 11 on. An open gap holds
+   * each window until its grace, which a spool's return must not do.
+   */
+  void closePromptly() {
+    openMs = 0;
+  }
 
   void add(long sequence) {
     first = Math.min(first, sequence);
@@ -23,7 +32,7 @@ final class Gaps {
   /** The lowest number that must not be called settled yet, or {@code Long.MAX_VALUE}. */
   long firstOpen(long oldestUnanswered, long nowMs) {
     if (closeAtMs == NONE && oldestUnanswered > last + 1) {
-      closeAtMs = nowMs + OPEN_MS;
+      closeAtMs = nowMs + openMs;
     }
     if (nowMs >= closeAtMs) {
       first = NONE;

@@ -56,16 +56,30 @@ final class Sequences {
     return true;
   }
 
-  void settle(SentBatch batch, Outcome outcome) {
+  /** Returns the parts that are to go again. */
+  List<Draft> settle(SentBatch batch, Outcome outcome) {
     // Boxed first, so that nothing can fail between the two removals.
     Long sequence = batch.id().sequence();
-    outbox.settle(batch, outcome);
+    List<Draft> parts = outbox.settle(batch, outcome);
     unsettled.remove(sequence);
     if (outcome instanceof Outcome.Saved) {
       highestSaved = Math.max(highestSaved, sequence);
     } else if (batch.size() > 0 && outcome instanceof Outcome.Unknown) {
       gaps.add(sequence);
     }
+    return parts;
+  }
+
+  /** For a batch that was never sent. Its number becomes a gap. */
+  void leaveToFile(SentBatch batch, DiskCopy copy) {
+    Long sequence = batch.id().sequence();
+    outbox.leaveToFile(copy, batch.frame.length);
+    unsettled.remove(sequence);
+    gaps.add(sequence);
+  }
+
+  void closeGapsPromptly() {
+    gaps.closePromptly();
   }
 
   boolean allSettled() {

@@ -13,6 +13,7 @@ final class Warnings {
   static final Warnings UNSAVED = new Warnings();
   static final Warnings DELAYED = new Warnings();
   static final Warnings OTHER_CLUSTER = new Warnings();
+  static final Warnings SPOOL = new Warnings();
   static final Warnings CALLBACK = new Warnings();
   static final Warnings RESTARTED = new Warnings();
 

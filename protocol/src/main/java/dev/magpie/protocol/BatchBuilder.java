@@ -226,7 +226,8 @@ public final class BatchBuilder {
         : toCoded(id, settledBelow, stampMs, watermarkMs, NameList.NONE, null);
   }
 
-  private byte[] toRows(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
+  /** In rows, which have no labels and no amounts. */
+  public byte[] toRows(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     boolean stamped = stampMs != Batch.NO_STAMP;
     boolean marked = stamped && watermarkMs != Batch.NO_WATERMARK;
     int version =

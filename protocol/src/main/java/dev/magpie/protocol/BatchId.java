@@ -25,6 +25,12 @@ public record BatchId(String source, String session, long sequence) {
    */
   public static final String RAW = STAMPED + "raw:";
 
+  /**
+   * A raw session whose name begins so keeps its unanswered batches on disk, and may retry them a
+   * day later. It sends the greatest watermark only when all its events are settled.
+   */
+  public static final String SPOOLING = RAW + "spool:";
+
   public BatchId {
     Names.check("source", source);
     Names.check("session", session);

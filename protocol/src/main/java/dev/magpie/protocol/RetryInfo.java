@@ -116,7 +116,7 @@ public record RetryInfo(
         true,
         leavingNumber,
         token,
-        Batch.NO_WATERMARK,
+        isFromSpool() ? watermarkMs : Batch.NO_WATERMARK,
         0);
   }
 
@@ -151,6 +151,11 @@ public record RetryInfo(
   /** Whether the whole batch, and not just one piece of it, has neither events nor a time. */
   public boolean isTimeless() {
     return madeMs == Long.MIN_VALUE;
+  }
+
+  /** Such a batch says nothing of how far its sender has come. See {@link Batch#FROM_SPOOL}. */
+  public boolean isFromSpool() {
+    return watermarkMs == Batch.FROM_SPOOL;
   }
 
   public boolean hasWatermark() {

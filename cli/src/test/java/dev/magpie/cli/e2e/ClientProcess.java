@@ -31,7 +31,8 @@ import org.slf4j.Logger;
  * </pre>
  *
  * A label's value that begins with # is a number. The client's own labels are in the environment's
- * LABELS, with spaces between keys and values.
+ * LABELS, with spaces between keys and values. With DRIVER_SPOOL, and perhaps DRIVER_SPOOL_BYTES,
+ * the client has a spool, and its counts end with the spooled events.
  */
 final class ClientProcess implements AutoCloseable {
   static final Path CLIENTS = Path.of("..", "clients");
@@ -167,6 +168,10 @@ final class ClientProcess implements AutoCloseable {
     return numbers("stats", 0)[6];
   }
 
+  long spooled() throws IOException {
+    return numbers("stats", 0)[7];
+  }
+
   Counts flush() throws IOException {
     return counts("flush", Eventually.LIMIT_MS);
   }
@@ -180,6 +185,10 @@ final class ClientProcess implements AutoCloseable {
     process.getOutputStream().close();
     assertThat(process.waitFor(Eventually.LIMIT_MS, TimeUnit.MILLISECONDS)).isTrue();
     assertThat(process.exitValue()).isZero();
+  }
+
+  void kill() throws InterruptedException {
+    process.destroyForcibly().waitFor();
   }
 
   private Counts counts(String command, long timeoutMs) throws IOException {

@@ -6,6 +6,7 @@ import dev.magpie.client.ClientStats;
 import dev.magpie.client.MagpieClient;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,12 @@ final class JavaClientDriver {
             .clock(() -> Instant.now().plusMillis(clockErrorMs.get()));
     if (System.getenv("LABELS") != null) {
       builder.labels(JavaLabelsDriver.labelsIn(System.getenv("LABELS").split(" ", -1), 0));
+    }
+    if (System.getenv("DRIVER_SPOOL") != null) {
+      builder.spool(Path.of(System.getenv("DRIVER_SPOOL")));
+    }
+    if (System.getenv("DRIVER_SPOOL_BYTES") != null) {
+      builder.spoolBytes(Long.parseLong(System.getenv("DRIVER_SPOOL_BYTES")));
     }
     try (MagpieClient client = builder.build()) {
       for (String line; (line = in.readLine()) != null; ) {
@@ -68,6 +75,6 @@ final class JavaClientDriver {
             stats.invalid(),
             stats.refused(),
             stats.unknown(),
-            stats.redated());
+            stats.redated()) + (System.getenv("DRIVER_SPOOL") == null ? "" : " " + stats.spooled());
   }
 }

@@ -47,6 +47,7 @@ public final class MagpieMetrics implements MeterBinder {
     counter("moves", "Changes of the connection", ClientStats::moves).register(registry);
     gauge("pending", "Events that are buffered or await an answer", ClientStats::pending)
         .register(registry);
+    gauge("spooled", "Events that wait on disk", ClientStats::spooled).register(registry);
     gauge("buffered", "The encoded size of the pending events", ClientStats::bufferedBytes)
         .baseUnit("bytes")
         .register(registry);

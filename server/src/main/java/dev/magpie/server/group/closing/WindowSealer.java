@@ -161,7 +161,9 @@ public final class WindowSealer {
 
   /** To be called for each batch that the log has taken before. Its sender had no answer. */
   public void noteRepeat(Batch batch) {
-    state.senders().roster().noteRepeat(batch.id(), context.timeMs());
+    if (!batch.retryInfo().isFromSpool()) {
+      state.senders().roster().noteRepeat(batch.id(), context.timeMs());
+    }
   }
 
   public TroubleWatch trouble() {

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * that they leave, or have been silent for too long to be owed a receipt. Not thread-safe.
  */
 final class Departed {
+  private static final Comparator<Map.Entry<Sessions.Key, ? extends Session>> IN_ORDER_OF_GOING =
+      Comparator.<Map.Entry<Sessions.Key, ? extends Session>, Boolean>comparing(
+              named -> named.getValue().mayHaveSpooled(named.getKey().session()))
+          .thenComparingLong(named -> named.getValue().newestMs());
+
   private final Map<Sessions.Key, ? extends Session> sessions;
   private final long silentSeals;
   // By source and by account, oldest first. They are listed at most once between two seals.
@@ -30,7 +35,7 @@ final class Departed {
   }
 
   /**
-   * Takes the oldest whose batches were all made before this time.
+   * Takes the oldest whose batches were all made before this time. Those with a spool come last.
    *
    * @param holder an {@link Account}, or one of its sources
    */
@@ -50,7 +55,7 @@ final class Departed {
     Map<Object, Queue<Sessions.Key>> listed = new HashMap<>();
     sessions.entrySet().stream()
         .filter(named -> mayGo(named.getKey(), beforeMs))
-        .sorted(Comparator.comparingLong(named -> named.getValue().newestMs()))
+        .sorted(IN_ORDER_OF_GOING)
         .forEachOrdered(
             named -> {
               Account.Source source = named.getValue().source;

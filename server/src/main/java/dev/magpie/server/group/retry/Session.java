@@ -1,6 +1,7 @@
 package dev.magpie.server.group.retry;
 
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import java.util.Arrays;
@@ -165,6 +166,11 @@ public abstract class Session {
   /** Whether its last watermark says that no more will come, and no batch before it is missing. */
   boolean hasLeft() {
     return leaving && firstMissingFrom(floor, false) > highest;
+  }
+
+  /** Whether its sender may have unanswered batches on disk, given the session's name. */
+  boolean mayHaveSpooled(String name) {
+    return name.startsWith(BatchId.SPOOLING) && !hasLeft();
   }
 
   int idleSeals() {

@@ -42,6 +42,9 @@ public final class Sessions<S extends Session> {
   /** However long events are kept, idle sessions must at some time make room for new ones. */
   private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
 
+  /** A {@link BatchId#SPOOLING} session's batches are known for this long, while there is room. */
+  private static final long SPOOLED_MS = 25 * 3_600_000;
+
   /** With more, the window assignments could outnumber what a session's history can name. */
   private static final long MAX_BUDGET_BYTES =
       (long) WindowAssignments.BYTES_EACH * (Session.MAX_ASSIGNMENTS - 8);
@@ -73,6 +76,7 @@ public final class Sessions<S extends Session> {
   private final RetiredNames retired = new RetiredNames();
   private final Tombstones tombstones;
   private long budgetBytes;
+  private long spooledSeals;
 
   // Batches that were made before this time may have been saved in entries that are lost.
   private long lostBelowMs;
@@ -104,6 +108,11 @@ public final class Sessions<S extends Session> {
 
   public void setBudget(long bytes) {
     budgetBytes = Math.min(bytes, MAX_BUDGET_BYTES);
+  }
+
+  /** For a log of format 11 or later, all of whose readers wait as long for a spool. */
+  public void awaitSpools() {
+    spooledSeals = SPOOLED_MS / layout.windowMs();
   }
 
   public long budgetBytes() {
@@ -324,7 +333,7 @@ public final class Sessions<S extends Session> {
     long madeMs = batch.retryInfo().madeMs();
     lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
-    if (!bar) {
+    if (!bar && !batch.retryInfo().isFromSpool()) {
       tracker.add(session, batch, open, budgetBytes);
     }
     histories.shortenToFit();
@@ -367,11 +376,13 @@ public final class Sessions<S extends Session> {
       Key key = named.getKey();
       S session = named.getValue();
       long idleSeals = session.age();
+      boolean isIdle =
+          idleSeals >= shrinkAfterSeals
+              && (idleSeals >= spooledSeals || !session.mayHaveSpooled(key.session));
       // A timed session sends one batch at a time, so only its last can be in doubt.
       int keptWhenIdle = key.session.startsWith(BatchId.TIMED) ? 1 : 0;
-      histories.keepLatest(
-          session, idleSeals >= shrinkAfterSeals ? keptWhenIdle : Session.REMEMBERED);
-      if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
+      histories.keepLatest(session, isIdle ? keptWhenIdle : Session.REMEMBERED);
+      if (isIdle && idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
         bury(key, session);
         release(key, session);
         all.remove();

@@ -529,6 +529,9 @@ public final class GroupState {
 
   private void ageSessions(long sealedMs) {
     long dueMs = context.layout().endOf(firstOfLastSeal) + context.graceMs();
+    if (format > Version.PREVIOUS_FORMAT) {
+      sessions().awaitSpools();
+    }
     saved.age(oldestOpen, sealedMs > dueMs + LATE_SEAL_MS);
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id of its batch, if that is known, by which a window can tell whom it waits for
  * @param hasSequence whether the id names the very batch, and not only its session
- * @param oldestMs the time of its first event, or {@link #UNKNOWN_TIME}
+ * @param oldestMs the time of its first event, {@link #UNKNOWN_TIME} or {@link #FROM_SPOOL}
  */
 public record Claim(
     String token,
@@ -23,6 +23,9 @@ public record Claim(
   /** Such a request may belong to the oldest open window, and is served as if it did. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
+  /** No window waits for a batch from a spool, so it is served as if it were of the newest. */
+  public static final long FROM_SPOOL = Long.MAX_VALUE;
+
   /** A watermark that has passed a window's end by less than this may be the first to say so. */
   private static final long FRESH_WATERMARK_MS = 250;
 
@@ -33,7 +36,7 @@ public record Claim(
 
   /** For a binary frame of this length. */
   public static Claim of(String token, Batch.Head head, int length) {
-    long oldestMs = head.firstMs();
+    long oldestMs = head.watermarkMs() == Batch.FROM_SPOOL ? FROM_SPOOL : head.firstMs();
     if (head.watermarkMs() > Batch.NO_WATERMARK + FRESH_WATERMARK_MS) {
       // A window also waits for the watermark that ends it, which can come with later events.
       oldestMs = Math.min(oldestMs, head.watermarkMs() - FRESH_WATERMARK_MS);
