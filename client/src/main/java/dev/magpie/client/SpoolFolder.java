@@ -120,7 +120,9 @@ final class SpoolFolder {
     ownBytes += name.diskBytes();
   }
 
-  /** In one step, the file ceases to count, and those that were prepared for this split begin to. */
+  /**
+   * In one step, the file ceases to count, and those that were prepared for this split begin to.
+   */
   void beginSplit(SpoolName name, String split) throws IOException {
     sync();
     Files.move(pathOf(name), own.resolve(split + SPLIT), ATOMIC_MOVE);

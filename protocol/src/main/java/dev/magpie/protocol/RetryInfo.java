@@ -116,7 +116,7 @@ public record RetryInfo(
         true,
         leavingNumber,
         token,
-        isFromSpool() ? watermarkMs : Batch.NO_WATERMARK,
+        comesFromSpool() ? watermarkMs : Batch.NO_WATERMARK,
         0);
   }
 
@@ -154,7 +154,7 @@ public record RetryInfo(
   }
 
   /** Such a batch says nothing of how far its sender has come. See {@link Batch#FROM_SPOOL}. */
-  public boolean isFromSpool() {
+  public boolean comesFromSpool() {
     return watermarkMs == Batch.FROM_SPOOL;
   }
 

@@ -68,13 +68,14 @@ final class JavaClientDriver {
           default -> client.stats();
         };
     return "%s %s %s %s %s %s %s"
-        .formatted(
-            stats.saved(),
-            stats.pending(),
-            stats.dropped(),
-            stats.invalid(),
-            stats.refused(),
-            stats.unknown(),
-            stats.redated()) + (System.getenv("DRIVER_SPOOL") == null ? "" : " " + stats.spooled());
+            .formatted(
+                stats.saved(),
+                stats.pending(),
+                stats.dropped(),
+                stats.invalid(),
+                stats.refused(),
+                stats.unknown(),
+                stats.redated())
+        + (System.getenv("DRIVER_SPOOL") == null ? "" : " " + stats.spooled());
   }
 }

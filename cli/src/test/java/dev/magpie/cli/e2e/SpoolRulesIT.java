@@ -55,7 +55,7 @@ class SpoolRulesIT {
 
     assertThat(withEvents())
         .isNotEmpty()
-        .allMatch(batch -> batch.retryInfo().isFromSpool() && batch.retryInfo().backlog() == 0);
+        .allMatch(batch -> batch.retryInfo().comesFromSpool() && batch.retryInfo().backlog() == 0);
     assertSameTries(sent);
     assertSavedOnce();
     assertThat(files()).isEmpty();
@@ -142,14 +142,15 @@ class SpoolRulesIT {
     awaitDrained(client, Counts.onlySaved(2000));
 
     assertSavedOnce();
-    List<Batch> live = node.received.stream().filter(b -> !b.retryInfo().isFromSpool()).toList();
+    List<Batch> live = node.received.stream().filter(b -> !b.retryInfo().comesFromSpool()).toList();
     long firstLateMs =
         withEvents().stream()
-            .filter(batch -> batch.retryInfo().isFromSpool())
+            .filter(batch -> batch.retryInfo().comesFromSpool())
             .mapToLong(Batch::earliestMs)
             .min()
             .orElseThrow();
-    List<Long> numbers = live.stream().map(batch -> batch.id().sequence()).distinct().sorted().toList();
+    List<Long> numbers =
+        live.stream().map(batch -> batch.id().sequence()).distinct().sorted().toList();
     assertThat(live)
         .as("a watermark passes the backlog only after a gap")
         .filteredOn(batch -> batch.retryInfo().watermarkMs() > firstLateMs)
@@ -275,7 +276,7 @@ class SpoolRulesIT {
   /** A cluster would take the next process's try for a retry. */
   private void assertSameTries(Batch sent) {
     assertThat(node.received)
-        .filteredOn(batch -> batch.id().equals(sent.id()) && batch.retryInfo().isFromSpool())
+        .filteredOn(batch -> batch.id().equals(sent.id()) && batch.retryInfo().comesFromSpool())
         .isNotEmpty()
         .allMatch(batch -> batch.retryInfo().digest() == sent.retryInfo().digest())
         .allMatch(batch -> batch.retryInfo().madeMs() == sent.retryInfo().madeMs());

@@ -161,7 +161,7 @@ public final class WindowSealer {
 
   /** To be called for each batch that the log has taken before. Its sender had no answer. */
   public void noteRepeat(Batch batch) {
-    if (!batch.retryInfo().isFromSpool()) {
+    if (!batch.retryInfo().comesFromSpool()) {
       state.senders().roster().noteRepeat(batch.id(), context.timeMs());
     }
   }

@@ -333,7 +333,7 @@ public final class Sessions<S extends Session> {
     long madeMs = batch.retryInfo().madeMs();
     lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
-    if (!bar && !batch.retryInfo().isFromSpool()) {
+    if (!bar && !batch.retryInfo().comesFromSpool()) {
       tracker.add(session, batch, open, budgetBytes);
     }
     histories.shortenToFit();

@@ -61,7 +61,7 @@ public final class Senders {
   /** Tells the roster of a batch that was added, in an entry of this time. */
   public void noteSaved(BatchHead logged, OpenWindows open, long timeMs) {
     BatchHead batch = HeldSpans.asSent(logged);
-    if (!batch.retryInfo().leavesNumber() && !batch.retryInfo().isFromSpool()) {
+    if (!batch.retryInfo().leavesNumber() && !batch.retryInfo().comesFromSpool()) {
       roster.noteSaved(batch, sendsWatermarks(batch.id()), open.oldest(), timeMs);
     }
   }
