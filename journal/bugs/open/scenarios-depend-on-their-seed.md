@@ -151,3 +151,14 @@ The candidates are the logged time to catch up, and the watermarks that are now 
 
 **That was partly luck.** On two commits of the same day one seed failed: 919 with 1,547 ms, and 1111 with 1,535 ms (at d73b4dc4), where 1,500 are allowed. At b2f2f1e3 all pass again, and nothing was fixed.
 [The cause in seed 1111 is now fixed](../0.6/windows/planned-move-counts-as-outage.md).
+
+Eight more salts of 24 small classes, and more for two tests, showed these:
+
+| Scenario | Failed | Cause | Now |
+|---|---|---|---|
+| `Failover.machinesThatStallInTurns...` | 1 of 164 cases | A first watermark | [Fixed](../0.6/windows/first-watermark-passes-a-gap.md) |
+| `LateOwner.machinesThatDifferThreefold...` | 0 of 16 | | |
+| `Stutter.aPublisherThatStallsInALongBacklog...` | 2 of 8 | Each part of a backlog put a task for `Lateness` on the controller's loop. Behind over 300 of them, heartbeats waited 400 ms | Fixed: only the last window's parts do |
+| `Takeover.anHeirReads...`, `anHeirThatHears...` and `Snapshot.withoutASnapshot...` | 14 cases | In the one traced, the four senders' random names left the failed group without a sender. Such a group waits 500 ms for new ones, and has logged little | Open, in the tests' set-up. The names are drawn first, so few changes shift them |
+| `Backlog.overdueWindowsThatFillTheMemory...` | 2 of 8 | Probably [the full memory](full-memory-stalls-backlog.md) | Open |
+| `BusyProcessors.aSenderThatHasLeft...`, `Takeover.onlyThePublishersFirstStandby...` | 1 of 8 each | Not traced | Open |

@@ -214,6 +214,10 @@ public final class Lateness {
   /** One of this node's groups has its part of the window. Thread-safe. */
   public void notePart(int group, long window) {
     long afterMs = context.timeMs() - context.layout().endOf(window);
+    if (afterMs >= context.layout().windowMs()) {
+      // A backlog has hundreds at once, and this loop must go on answering heartbeats.
+      return;
+    }
     loop.execute(
         () -> {
           followWindow();
