@@ -35,7 +35,7 @@ network ran through tunnels that used their own cores. CPU is the processes' own
 
 ## Beside the baseline and the peer
 
-Three runs of each in turn, on the same VMs. [peer.md](../../docs/benchmarks/peer.md) has every run, the method, and where the peer is better.
+Three runs of each in turn, on the same VMs. [The comparison](flink-beside-0-2.md) has every run, the method, and where the peer is better.
 
 | | Magpie, `fda9106` | v0.1.0, `09e28cc` | Flink on Kafka, DataSketches | … hand-written |
 |---|--:|--:|--:|--:|
@@ -48,7 +48,7 @@ Three runs of each in turn, on the same VMs. [peer.md](../../docs/benchmarks/pee
 The peer ran without fsync here, because with it and 6,000 producers Kafka did not keep up. Through a
 power cut its results took 2.2 to 3.5 s, and through a pause or a partition 3.7 to 11.2 s.
 
-![CPU and freshness beside the peer](../../docs/benchmarks/peer.svg)
+![CPU and freshness beside the peer](flink-beside-0-2.svg)
 
 ## Healthy
 

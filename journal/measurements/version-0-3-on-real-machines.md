@@ -25,14 +25,14 @@ Each row has three runs. Each run had its own five 4-core VMs and its own seed, 
 | Worst freshness with 1,000 regions, s | 2.39, 2.80, 2.31 | 0.62, 0.72, 0.74 | | 1.5 | met; 1.15 while warming up |
 | Five 2-core VMs from a cold start with TLS: worst freshness after 30 s, four runs | 2.8, 6.0, 4.2, 5.4 | 12.9, 8.3, 16.6, 7.4 | | 1.5 | **missed** |
 
-Flink ran as the cheapest variant [that we know](../../docs/benchmarks/peer.md): a hand-written job, six shared producers, no fsync, and Magpie's batch interval of 500 ms. Its producers lingered for 60 ms.
+Flink ran as the cheapest variant [that we know](flink-beside-0-2.md): a hand-written job, six shared producers, no fsync, and Magpie's batch interval of 500 ms. Its producers lingered for 60 ms.
 
 | On the same machines | Magpie | Flink on Kafka |
 |---|---|---|
 | Server cores | 2.6 to 3.2 | 4.0 to 4.2 |
 | CPU-seconds a million events, senders included | 1.6 | 1.9 |
 | Freshness, median, s | 0.2 to 0.3 | 0.6 |
-| The same if a machine fails at the close; Flink's is from [earlier runs](../../docs/benchmarks/peer.md) | mostly 1, and up to 3.2 | 2.2 to 9.5 |
+| The same if a machine fails at the close; Flink's is from [earlier runs](flink-beside-0-2.md) | mostly 1, and up to 3.2 | 2.2 to 9.5 |
 | Receipts, p99, ms | 85 to 115 | 78 to 106 |
 | Stored bytes an event and copy | 6 | 14 |
 

@@ -7,7 +7,7 @@ Status: in force. Flink on Kafka with three copies, tuned in its favour.
 Early measurements put Flink on Kafka at 1.14 CPU seconds a million events, but with one broker, no
 copies and a few producers. Magpie's figure has three copies, fsync and 6,000 connections. The two
 could not be compared, and a weak rival would prove nothing. The results are in
-[docs/benchmarks/peer.md](../../../docs/benchmarks/peer.md). The runs below are single ones on five 4-core VMs, and are in
+[the measurement of 0.2](../../measurements/flink-beside-0-2.md). The runs below are single ones on five 4-core VMs, and are in
 `peer/results/tuning.jsonl`. The first ones had 6-core senders and no huge pages.
 
 ## Choices made in the peer's favour

@@ -66,7 +66,8 @@ final class Send implements Callable<Integer> {
 
   // With six producers in place of 6,000, the peer took 2.37 CPU seconds a million events instead
   // of 6.83. Off, since 6,000 separate servers cannot share a producer. Turn it on to compare with
-  // the peer at its cheapest. See journal/decisions/testing/peer.md, and docs/benchmarks/peer.md for those figures.
+  // the peer at its cheapest. See journal/decisions/testing/peer.md, and for those figures
+  // journal/measurements/flink-beside-0-2.md.
   @Option(names = "--shared", description = "A producer for each thread, not for each source.")
   boolean shared;
 
