@@ -5,50 +5,47 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
-import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.column.ParquetProperties;
+import java.util.function.BiFunction;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageWriteStore;
+import org.apache.parquet.column.page.PageWriter;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
-import org.jspecify.annotations.Nullable;
 
 /** Writes events into the columns of one row group. */
 final class EventColumns {
+  /** Each column holds one page's values, and all pages end together. */
+  static final int PAGE_ROWS = 1 << 15;
+
   private static final int ENOUGH_ROWS = 1 << 20;
   private static final int ENOUGH_TEXT_BYTES = 16 << 20;
 
-  /** Numbers are written as differences, and with each page's least and greatest. */
-  private static final ParquetProperties NUMBERS =
-      ParquetProperties.builder()
-          .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_2_0)
-          .withDictionaryEncoding(false)
-          .withSizeStatisticsEnabled(false)
-          .build();
-
   private final Layout layout;
   private final List<String> keys;
-  private final ColumnWriteStore numbers;
-  private final ColumnWriter time;
-  private final ColumnWriter latency;
-  private final ColumnWriter counted;
-  private final ColumnWriter failed;
-  private final ColumnWriter sampled;
-  private final ColumnWriter amount;
+  private final DecodedEvents decoded = new DecodedEvents();
+  private final LongColumn time;
+  private final LongColumn latency;
+  private final LongColumn counted;
+  private final LongColumn amount;
+  private final FlagColumn failed;
+  private final FlagColumn sampled;
   private final List<TextColumn> texts;
   private final TextColumn source;
   private final TextColumn merchant;
@@ -57,6 +54,7 @@ final class EventColumns {
   // One for each key, and then that of the other labels.
   private final TextColumn[] labels;
   private final Map<Labels, int[]> labelNumbers = new HashMap<>();
+  private final int[] noLabels;
   private int rows;
 
   /** With a column for each of these keys of labels. The others share one, as a JSON object. */
@@ -81,31 +79,32 @@ final class EventColumns {
     this.layout = layout;
     this.keys = keys;
     MessageType schema = schemaOf(keys);
-    MessageType withoutTexts =
-        new MessageType("event", schema.getFields().stream().filter(it -> !isText(it)).toList());
-    numbers = NUMBERS.newColumnWriteStore(withoutTexts, pages);
-    List<ColumnWriter> writers =
-        withoutTexts.getColumns().stream().map(numbers::getColumnWriter).toList();
-    time = writers.get(0);
-    latency = writers.get(1);
-    counted = writers.get(2);
-    failed = writers.get(3);
-    sampled = writers.get(4);
-    amount = writers.get(5);
-    texts =
-        schema.getColumns().stream()
-            .filter(column -> isText(column.getPrimitiveType()))
-            .map(column -> new TextColumn(column, pages.getPageWriter(column)))
-            .toList();
+    List<LongColumn> numbers = columnsOf(schema, INT64, pages, LongColumn::new);
+    time = numbers.get(0);
+    latency = numbers.get(1);
+    counted = numbers.get(2);
+    amount = numbers.get(3);
+    List<FlagColumn> flags = columnsOf(schema, BOOLEAN, pages, FlagColumn::new);
+    failed = flags.get(0);
+    sampled = flags.get(1);
+    texts = columnsOf(schema, BINARY, pages, TextColumn::new);
     source = texts.get(0);
     merchant = texts.get(1);
     region = texts.get(2);
     unit = texts.get(3);
     labels = texts.subList(4, texts.size()).toArray(TextColumn[]::new);
+    noLabels = numbersOf(Labels.NONE);
   }
 
-  private static boolean isText(Type field) {
-    return field.asPrimitiveType().getPrimitiveTypeName() == BINARY;
+  private static <T> List<T> columnsOf(
+      MessageType schema,
+      PrimitiveTypeName type,
+      PageWriteStore pages,
+      BiFunction<ColumnDescriptor, PageWriter, T> make) {
+    return schema.getColumns().stream()
+        .filter(column -> column.getPrimitiveType().getPrimitiveTypeName() == type)
+        .map(column -> make.apply(column, pages.getPageWriter(column)))
+        .toList();
   }
 
   int rows() {
@@ -120,43 +119,92 @@ final class EventColumns {
     return rows >= ENOUGH_ROWS || textBytes >= ENOUGH_TEXT_BYTES;
   }
 
-  /** Writes the batch's events that count in this window, and returns their number. */
+  /**
+   * Writes the batch's events that count in this window, and returns their number. The batch must
+   * spell its names out, as those of a replay do. Each is looked up once.
+   */
   int write(SavedBatch saved, long window) throws IOException {
-    int sender = source.numberOf(saved.batch().id().source());
-    int[] regions = saved.batch().regions().stream().mapToInt(region::numberOf).toArray();
+    Batch batch = saved.batch();
+    decoded.load(batch);
+    int sender = source.numberOf(batch.id().source());
+    int[] regionNumbers = numbersOf(batch.regions(), region);
+    int[] unitNumbers = numbersOf(decoded.unitNames(), unit);
+    int[] merchantNumbers = merchantNumbers();
+    int[][] tupleNumbers = tupleNumbers();
+    long[] timesMs = decoded.timesMs();
+    long[] latenciesUs = decoded.latenciesUs();
+    long[] amounts = decoded.amounts();
+    int[] merchants = decoded.merchants();
+    int[] regions = decoded.regions();
+    int[] tuples = batch.hasLabels() ? decoded.tuples() : null;
+    int[] units = decoded.coded().hasAmounts() ? decoded.units() : null;
+    int[] flags = flagsByEvent();
+    boolean isOnTime =
+        saved.open().contains(window)
+            && layout.windowOf(batch.earliestMs()) == window
+            && layout.windowOf(batch.latestMs()) == window;
     int before = rows;
-    for (Batch.Cursor event = saved.batch().cursor(); event.next(); ) {
-      if (saved.open().place(layout.windowOf(event.timeMs())) != window) {
+    for (int i = 0; i < batch.size(); i++) {
+      if (!isOnTime && saved.open().place(layout.windowOf(timesMs[i])) != window) {
         continue;
       }
-      time.write(event.timeMs(), 0, 0);
+      time.write(timesMs[i]);
       source.write(sender);
-      merchant.write(
-          merchant.numberOf(event.merchantBytes(), event.merchantOffset(), event.merchantLength()));
-      region.write(regions[event.regionIndex()]);
-      latency.write(event.latencyUs(), 0, 0);
-      counted.write(window, 0, 0);
-      failed.write(event.failed(), 0, 0);
-      sampled.write((event.flags() & EventFlags.SAMPLED) != 0, 0, 0);
-      write(event.amount());
-      int[] values = labelNumbers.computeIfAbsent(event.labels(), this::numbersOf);
-      for (int i = 0; i < labels.length; i++) {
-        labels[i].write(values[i]);
+      merchant.write(merchantNumbers[merchants[i] - DecodedEvents.OWN]);
+      region.write(regionNumbers[regions[i]]);
+      latency.write(latenciesUs[i]);
+      counted.write(window);
+      failed.write((flags[i] & EventFlags.FAILED) != 0);
+      sampled.write((flags[i] & EventFlags.SAMPLED) != 0);
+      int itsUnit = units == null ? -1 : units[i];
+      amount.write(itsUnit < 0 ? LongColumn.NONE : amounts[i]);
+      unit.write(itsUnit < 0 ? TextColumn.NONE : unitNumbers[itsUnit]);
+      int[] values = tuples == null ? noLabels : tupleNumbers[tuples[i] - DecodedEvents.OWN];
+      for (int key = 0; key < labels.length; key++) {
+        labels[key].write(values[key]);
       }
-      numbers.endRecord();
-      rows++;
+      if (++rows % PAGE_ROWS == 0) {
+        endPages();
+      }
     }
     return rows - before;
   }
 
-  private void write(@Nullable Amount value) throws IOException {
-    if (value == null) {
-      amount.writeNull(0, 0);
-    } else {
-      amount.write(value.value(), 0, 1);
+  /** An amount without a unit has the empty one. */
+  private static int[] numbersOf(List<String> names, TextColumn column) {
+    int[] numbers = new int[names.size()];
+    Arrays.setAll(
+        numbers, i -> names.get(i).isEmpty() ? TextColumn.NONE : column.numberOf(names.get(i)));
+    return numbers;
+  }
+
+  private int[] merchantNumbers() {
+    byte[] text = decoded.ownBytes();
+    int[] names = decoded.ownNames();
+    int[] numbers = new int[decoded.ownCount()];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = merchant.numberOf(text, Slice.offset(names[i]), Slice.length(names[i]));
     }
-    unit.write(
-        value == null || value.unit().isEmpty() ? TextColumn.NONE : unit.numberOf(value.unit()));
+    return numbers;
+  }
+
+  private int[][] tupleNumbers() {
+    List<Labels> tuples = decoded.ownTuples();
+    int[][] numbers = new int[tuples.size()][];
+    for (int i = 0; i < numbers.length; i++) {
+      int[] known = labelNumbers.get(tuples.get(i));
+      numbers[i] =
+          known != null ? known : labelNumbers.computeIfAbsent(tuples.get(i), this::numbersOf);
+    }
+    return numbers;
+  }
+
+  private int[] flagsByEvent() {
+    int[] flags = new int[decoded.size()];
+    for (int i = 0; i < decoded.flaggedCount(); i++) {
+      flags[decoded.flaggedEvents()[i]] = decoded.flags()[i];
+    }
+    return flags;
   }
 
   private int[] numbersOf(Labels tuple) {
@@ -174,10 +222,23 @@ final class EventColumns {
     return values;
   }
 
-  void finish() throws IOException {
-    numbers.flush();
+  private void endPages() throws IOException {
+    for (LongColumn column : List.of(time, latency, counted, amount)) {
+      column.endPage();
+    }
+    failed.endPage();
+    sampled.endPage();
     for (TextColumn column : texts) {
-      column.finish();
+      column.endPage();
+    }
+  }
+
+  void finish() throws IOException {
+    if (rows % PAGE_ROWS > 0) {
+      endPages();
+    }
+    for (TextColumn column : texts) {
+      column.writeDictionary();
     }
   }
 }

@@ -99,7 +99,8 @@ public final class Exporter {
    */
   public void run(long last, Consumer<Progress> eachSecond)
       throws ExecutionException, InterruptedException {
-    int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    // A thread waits for its replay for much of the time.
+    int count = Math.min(MAX_THREADS, 2 * Runtime.getRuntime().availableProcessors());
     ScheduledExecutorService threads = Executors.newScheduledThreadPool(count);
     // Apart, so that the lag grows even while every group waits for the store.
     ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor();

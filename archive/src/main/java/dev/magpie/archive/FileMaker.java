@@ -1,6 +1,6 @@
 package dev.magpie.archive;
 
-import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.LabelColumns;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
@@ -118,21 +118,23 @@ final class FileMaker {
     return (file == null ? new EventFile(layout, List.of()) : file).finish(contents);
   }
 
-  /** The most frequent keys of labels, as many as may have columns, in alphabetical order. */
+  /** The keys in most of the batches' tuples, as many as may have columns, alphabetically. */
   private static List<String> keysIn(List<SavedBatch> batches) {
-    Map<String, long[]> events = new HashMap<>();
+    Map<Labels, long[]> tuples = new HashMap<>();
+    DecodedEvents decoded = new DecodedEvents();
     for (SavedBatch saved : batches) {
       if (saved.batch().hasLabels()) {
-        for (Batch.Cursor event = saved.batch().cursor(); event.next(); ) {
-          Labels labels = event.labels();
-          for (int i = 0; i < labels.size(); i++) {
-            events.computeIfAbsent(labels.key(i), key -> new long[1])[0]++;
-          }
+        for (Labels tuple : decoded.load(saved.batch()).ownTuples()) {
+          tuples.computeIfAbsent(tuple, first -> new long[1])[0]++;
         }
       }
     }
-    return events.entrySet().stream()
-        .sorted(Comparator.comparingLong(key -> -key.getValue()[0]))
+    Map<String, Long> uses = new HashMap<>();
+    tuples.forEach(
+        (tuple, count) ->
+            tuple.asMap().keySet().forEach(key -> uses.merge(key, count[0], Long::sum)));
+    return uses.entrySet().stream()
+        .sorted(Comparator.comparingLong(key -> -key.getValue()))
         .limit(LabelColumns.MAX_KEYS)
         .map(Map.Entry::getKey)
         .sorted()

@@ -9,13 +9,11 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.BytesUtils;
-import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageWriter;
 import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridEncoder;
 
 /**
  * One row group's column of texts, as numbers in a dictionary. The library's own writer looks up
@@ -26,14 +24,12 @@ final class TextColumn {
   /** In place of a text's number, in an optional column. */
   static final int NONE = -1;
 
-  private static final int PAGE_ROWS = 1 << 16;
-
   /** With a secret seed, since senders choose the texts. */
   private static final Hasher64 HASH = Hashing.komihash5_0(new SecureRandom().nextLong());
 
   private final ColumnDescriptor column;
   private final PageWriter pages;
-  private final int[] rows = new int[PAGE_ROWS];
+  private final int[] rows = new int[EventColumns.PAGE_ROWS];
   private int rowCount;
   // As the dictionary's page has them: each text behind its length, in four little-endian bytes.
   private byte[] texts = new byte[1024];
@@ -111,58 +107,44 @@ final class TextColumn {
     starts[++size] = end;
   }
 
-  void write(int number) throws IOException {
+  void write(int number) {
     rows[rowCount++] = number;
-    if (rowCount == PAGE_ROWS) {
-      endPage();
-    }
   }
 
-  void finish() throws IOException {
-    if (rowCount > 0) {
-      endPage();
-    }
+  /** After the last page. */
+  void writeDictionary() throws IOException {
     if (size > 0) {
       BytesInput entries = BytesInput.from(texts, 0, dictionaryBytes());
       pages.writeDictionaryPage(new DictionaryPage(entries, size, Encoding.PLAIN));
     }
   }
 
-  private void endPage() throws IOException {
+  void endPage() throws IOException {
     boolean optional = column.getMaxDefinitionLevel() > 0;
-    int width = BytesUtils.getWidthFromMaxInt(Math.max(1, size - 1));
-    try (RunLengthBitPackingHybridEncoder present = encoderOf(1);
-        RunLengthBitPackingHybridEncoder numbers = encoderOf(width)) {
-      int absent = 0;
+    int[] present = new int[optional ? rowCount : 0];
+    int count = rowCount;
+    if (optional) {
+      count = 0;
       for (int i = 0; i < rowCount; i++) {
-        if (optional) {
-          present.writeInt(rows[i] == NONE ? 0 : 1);
-        }
-        if (rows[i] == NONE) {
-          absent++;
-        } else {
-          numbers.writeInt(rows[i]);
-        }
+        present[i] = rows[i] == NONE ? 0 : 1;
+        rows[count] = rows[i];
+        count += present[i];
       }
-      // The column may end without a dictionary, so a page without texts must not ask for one.
-      boolean isEmpty = absent == rowCount;
-      pages.writePageV2(
-          rowCount,
-          absent,
-          rowCount,
-          BytesInput.empty(),
-          optional ? present.toBytes() : BytesInput.empty(),
-          isEmpty ? Encoding.PLAIN : Encoding.RLE_DICTIONARY,
-          isEmpty
-              ? BytesInput.empty()
-              : BytesInput.concat(BytesInput.from(new byte[] {(byte) width}), numbers.toBytes()),
-          Statistics.noopStats(column.getPrimitiveType()));
     }
+    int width = BytesUtils.getWidthFromMaxInt(Math.max(1, size - 1));
+    // The column may end without a dictionary, so a page without texts must not ask for one.
+    pages.writePageV2(
+        rowCount,
+        rowCount - count,
+        rowCount,
+        BytesInput.empty(),
+        optional ? PackedRuns.encode(present, rowCount, 1) : BytesInput.empty(),
+        count == 0 ? Encoding.PLAIN : Encoding.RLE_DICTIONARY,
+        count == 0
+            ? BytesInput.empty()
+            : BytesInput.concat(
+                BytesInput.from(new byte[] {(byte) width}), PackedRuns.encode(rows, count, width)),
+        Statistics.noopStats(column.getPrimitiveType()));
     rowCount = 0;
-  }
-
-  private static RunLengthBitPackingHybridEncoder encoderOf(int width) {
-    return new RunLengthBitPackingHybridEncoder(
-        width, 1024, 4 * PAGE_ROWS, HeapByteBufferAllocator.getInstance());
   }
 }

@@ -71,8 +71,26 @@ final class Judge {
         String group = row.getString("filename").replaceAll(".*-g|\\.parquet", "");
         rows.add(new Row(Integer.parseInt(group), window, row.getString("source"), eventIn(row)));
       }
+      assertStatisticsHold(duck, dir);
     }
     return rows;
+  }
+
+  /** A reader skips what they rule out, so false ones would hide events from a query. */
+  private static void assertStatisticsHold(Connection duck, Path dir) throws SQLException {
+    String differing =
+        """
+        select file_name, path_in_schema, min(stats_min_value::bigint), max(stats_max_value::bigint)
+        from parquet_metadata('%1$s') where type = 'INT64' and stats_min_value is not null group by all
+        except
+        select filename, name, min(value), max(value)
+        from (unpivot (from read_parquet('%1$s', union_by_name=true, filename=true))
+              on time_ms, latency_us, "window", amount) group by all"""
+            .formatted(dir + "/events/*/*/*.parquet");
+    try (Statement query = duck.createStatement();
+        ResultSet row = query.executeQuery(differing)) {
+      assertThat(row.next()).as("a file's least or greatest number is false").isFalse();
+    }
   }
 
   private static Event eventIn(ResultSet row) throws SQLException {

@@ -63,7 +63,7 @@ public final class CodedEvents {
   final List<Labels> ownTuples;
   final @Nullable AmountColumn amounts;
 
-  private CodedEvents(byte[] bytes, int from, int to) {
+  private CodedEvents(byte[] bytes, int from, int to, boolean isReplayed) {
     this.bytes = bytes;
     this.from = from;
     this.to = to;
@@ -93,7 +93,7 @@ public final class CodedEvents {
     merchants = any ? new NumberColumn(in, size) : NumberColumn.EMPTY;
     names = new SpeltNames(in, merchants.ownCount());
     tuples = hasLabels() ? new NumberColumn(in, size) : NumberColumn.EMPTY;
-    ownTuples = readTuples(in, tuples.ownCount());
+    ownTuples = readTuples(in, tuples.ownCount(), isReplayed);
     amounts = hasAmounts() ? new AmountColumn(in, size) : null;
     if (in.hasMore()) {
       throw ByteSource.malformed("bytes follow the last column");
@@ -146,7 +146,12 @@ public final class CodedEvents {
    * the bytes, which must not change afterwards.
    */
   public static CodedEvents parse(byte[] bytes, int from, int to) {
-    return new CodedEvents(bytes, from, to);
+    return parse(bytes, from, to, false);
+  }
+
+  /** The batches of a replay share their {@link SeenTuples}. */
+  static CodedEvents parse(byte[] bytes, int from, int to, boolean isReplayed) {
+    return new CodedEvents(bytes, from, to, isReplayed);
   }
 
   /**
@@ -176,13 +181,13 @@ public final class CodedEvents {
     return spelt == null ? List.of() : List.copyOf(spelt);
   }
 
-  private static List<Labels> readTuples(ByteSource in, int count) {
+  private static List<Labels> readTuples(ByteSource in, int count, boolean isReplayed) {
     if (count == 0) {
       return List.of();
     }
     Labels[] own = new Labels[count];
     for (int i = 0; i < count; i++) {
-      own[i] = Labels.read(in);
+      own[i] = isReplayed ? SeenTuples.read(in) : Labels.read(in);
     }
     return List.of(own);
   }
