@@ -48,7 +48,7 @@ A second cluster had windows of 2 s, and kept events for 4 minutes. Two HTTP sen
 | An objective changed and changed back; a new list of merchants | The gaps were named, and the verdict was `unproven`. |
 | An incident across a kill of the publisher, and then of all | Its findings kept their `since`. |
 | Expired events | 410, or a named gap, with the view that would have kept the answer. |
-| A backup, restored to a secured cluster with other shards | Objectives and three breakdowns were the same. Two more, which included the flood, differed in their rows, and were not compared with the record. |
+| A backup, restored to a secured cluster with other shards | Objectives and three breakdowns were the same. Two more, which included the flood, differed in their rows, and were not compared with the record. [Such answers are both true](../measurements/restored-breakdowns.md). |
 | 14 requests, with no token and with each of four | Scopes are as documented. A scan needs `replay`, in a series too. |
 
 ## Where the guide was silent
@@ -63,6 +63,6 @@ It now says each of these.
 
 ## Not traced, and not tried
 
-After the flood, a new endpoint that took 9 s raised nothing under its key, while the same events did under two other keys and in a declared view. The guess is that the flood's latencies had become that key's usual.
+After the flood, a new endpoint that took 9 s raised nothing under its key, while the same events did under two other keys and in a declared view. The guess is that the flood's latencies had become that key's usual. [That was so, and is fixed](../bugs/0.6/history/flood-becomes-usual-latency.md).
 
 Not tried: a day or a month of history, the dashboard, the Kafka bridge, the servlet filter, the alert rules, a half-upgraded cluster, and high rates.
