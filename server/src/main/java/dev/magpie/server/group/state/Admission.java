@@ -47,19 +47,19 @@ public final class Admission {
   public void admit(Batch batch, OpenWindows open) {
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
     Growth worst = Growth.atWorst(batch);
-    if (tryCharge(batch, claims(recorders, recorder -> worst))) {
+    if (tryCharge(batch, claims(recorders, recorder -> worst), false)) {
       return;
     }
     // Only now is it worth the time to see what is really held, and what the batch really adds.
     state.measure();
     List<Claim> claims = claims(recorders, recorder -> worst);
-    if (tryCharge(batch, claims)) {
+    if (tryCharge(batch, claims, true)) {
       return;
     }
     state.views().makeRoom();
     if (hasRoom(batch, (long) LatencyRecorder.MAX_BYTES_PER_VALUE * batch.size(), heldBytes())) {
       claims = claims(recorders, recorder -> recorder.growthOf(batch, open));
-      if (tryCharge(batch, claims)) {
+      if (tryCharge(batch, claims, true)) {
         return;
       }
     }
@@ -101,12 +101,12 @@ public final class Admission {
     return claims;
   }
 
-  private boolean tryCharge(Batch batch, List<Claim> claims) {
+  private boolean tryCharge(Batch batch, List<Claim> claims, boolean measured) {
     long added = bytesOf(claims);
     long held = heldBytes();
     if (hasTooManyRegions(claims)
         || !hasRoom(batch, added, held)
-        || !lease.tryResize(held + added)) {
+        || !lease.tryResize(held + added, measured)) {
       return false;
     }
     for (Claim claim : claims) {

@@ -238,10 +238,15 @@ public final class Follower {
                 }));
   }
 
+  /** A state that waits is charged what it takes, which may be a fifth of the worst. */
   private CompletableFuture<Replayer> leased(CompletableFuture<Replayer> step) {
     return step.whenComplete(
-        (replayer, failure) ->
-            lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
+        (replayer, failure) -> {
+          if (replayer != null && term == null) {
+            replayer.state().measure();
+          }
+          lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes);
+        });
   }
 
   /**

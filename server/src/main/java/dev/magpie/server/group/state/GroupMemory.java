@@ -167,19 +167,24 @@ public final class GroupMemory {
       }
     }
 
-    /** Changes what is held, unless that is an increase for which there is no room. */
+    /** Changes what is held, unless that is an increase for which nothing is free. */
     boolean tryResize(long bytes) {
+      return tryResize(bytes, false);
+    }
+
+    /** Only an amount that has been {@code measured} is worth a standby's state. */
+    boolean tryResize(long bytes, boolean measured) {
       long size = roundUp(bytes);
       if (size == held) {
         return true;
       }
       List<Runnable> recalls = new ArrayList<>();
       synchronized (GroupMemory.this) {
-        if (size > held && !fits(size)) {
+        if (size > held && (!fits(size) || (!measured && used - held + size > capacity))) {
           return false;
         }
         for (Lease other : leases) {
-          if (recall == null && used - held + size > capacity && other.borrowed() > 0) {
+          if (size > held && used - held + size > capacity && other.borrowed() > 0) {
             other.resize(0);
             recalls.add(other.recall);
           }
@@ -192,7 +197,7 @@ public final class GroupMemory {
 
     /** For a replay, which must be thrown away if this fails. */
     void resizeOrFail(long bytes) {
-      if (!tryResize(bytes)) {
+      if (!tryResize(bytes, true)) {
         synchronized (GroupMemory.this) {
           wanted = bytes;
           shortMs = clock.getAsLong();

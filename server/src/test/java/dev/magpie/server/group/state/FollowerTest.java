@@ -252,7 +252,8 @@ class FollowerTest {
     standby.answer.complete(snapshot());
     assertThat(standby.memory.usedBytes()).isPositive();
 
-    assertThat(neighbour.tryResize(Standby.CAPACITY)).isTrue();
+    assertThat(neighbour.tryResize(Standby.CAPACITY)).as("by a mere estimate").isFalse();
+    assertThat(neighbour.tryResize(Standby.CAPACITY, true)).isTrue();
     assertThat(standby.memory.usedBytes()).isEqualTo(Standby.CAPACITY);
 
     neighbour.close();
