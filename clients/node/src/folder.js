@@ -21,6 +21,7 @@ export class FileGone extends Error {}
 export class Folder {
   #shared;
   #mostBytes;
+  #isNew = false;
   #usedBytes = 0;
   #measureAtMs = 0;
   /** @type {Map<string, {timeMs: number, sinceMs: number}>} for each other folder: its time, and since when it has had that */
@@ -77,8 +78,10 @@ export class Folder {
     return discard(this.#pathOf(file));
   }
 
-  sync() {
-    return syncFolder(this.path).catch(throwAsGone);
+  /** A new folder's parents are synced only here, so that a slow disk gets the first file sooner. */
+  async sync() {
+    for (const folder of this.#isNew ? [dirname(this.#shared), this.#shared, this.path] : [this.path]) await syncFolder(folder).catch(throwAsGone);
+    this.#isNew = false;
   }
 
   /**
@@ -129,10 +132,7 @@ export class Folder {
   }
 
   async #make() {
-    if (await fs.mkdir(this.path, { recursive: true, mode: 0o700 })) {
-      await syncFolder(dirname(this.#shared));
-      await syncFolder(this.#shared);
-    }
+    if (await fs.mkdir(this.path, { recursive: true, mode: 0o700 })) this.#isNew = true;
   }
 
   /**

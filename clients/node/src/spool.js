@@ -141,9 +141,7 @@ export class Spool {
   /** @param {{copy: Copy, content: Content, sentAs: BatchName | undefined}[]} writes */
   async #writeJob(writes) {
     try {
-      for (const { copy, content, sentAs } of writes) {
-        if (!this.#outbox.abandoned) copy.file = await this.#folder.write(content, sentAs);
-      }
+      for (const { copy, content, sentAs } of writes) copy.file = await this.#folder.write(content, sentAs);
       await this.#folder.sync();
     } catch (failure) {
       this.#retryAtMs = nowMs() + RETRY_MS;

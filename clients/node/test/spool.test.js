@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { devNull, tmpdir } from "node:os";
 import { basename, join } from "node:path";
@@ -14,6 +14,8 @@ import { FrameWriter, Reader } from "../src/bytes.js";
 import { Folder } from "../src/folder.js";
 
 const NONE = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0, spooled: 0, lost: 0 };
+// A busy disk can take longer to sync than an exit may wait.
+const IN_MEMORY = existsSync("/dev/shm") ? "/dev/shm" : tmpdir();
 const FROM_SPOOL = "fdffffffffffffffff01";
 const LAST_WATERMARK = "feffffffffffffffff01";
 
@@ -55,7 +57,7 @@ async function untilStats(client, counts) {
 
 /** The node hangs up at once until `answer` is set. That function gives nothing for silence. */
 async function setUp(t) {
-  const folder = mkdtempSync(join(tmpdir(), "magpie-"));
+  const folder = mkdtempSync(join(IN_MEMORY, "magpie-"));
   const [spool, disk, clients, node] = [join(folder, "spool"), {}, [], { answer: undefined, batches: [], refusedConnections: 0 }];
   disks.set(spool, disk);
   const server = createServer((socket) => {

@@ -16,6 +16,9 @@ from magpie_client import Client, Stats, _backlog, _keeper, _spool, _wire
 from magpie_client._folder import Folder
 from stub_node import StubNode, receipt, refusal
 
+# A busy disk can take longer to sync than an exit may wait.
+IN_MEMORY = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
+
 FORKED_WORKERS = """
 import multiprocessing, sys
 from magpie_client import Client
@@ -34,7 +37,7 @@ for worker in workers:
 
 class SpoolTest(unittest.TestCase):
     def setUp(self):
-        folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        folder = tempfile.TemporaryDirectory(dir=IN_MEMORY, ignore_cleanup_errors=True)
         self.addCleanup(folder.cleanup)
         self.spool = Path(folder.name, "spool")
         self.node = StubNode()

@@ -53,9 +53,11 @@ A folder of 43,000 files, which is a slow sender's day, was adopted with no turn
 
 - **A worker of uWSGI crashed at its exit.** It had served no request, so its spool was first made in the exit handler, which hashed the source's name. uWSGI runs those handlers after OpenSSL has cleaned up. The hash is now taken when the client is made.
 - **Two recycled workers lost their last 80 events.** By the log, a graceful stop of uWSGI reached them while they were already waiting their two seconds for receipts. A process that is ending now writes at the first trouble. Three further runs lost nothing.
+- **On a disk whose syncs took up to 3 s, the first file missed a close of ten seconds.** Three syncs came before it had its name, two of them for its new folder's parents. Those now follow it.
 
 ## Limits
 
-- Under gevent the disk's thread is a greenlet, so a sync holds up the application. That was not measured.
+- Under gevent the disk's thread is a greenlet, so a sync holds up the application. That was not tried.
+- The three seconds hold only while a sync takes under one.
 - Node cannot end while one of its calls to the disk hangs.
 - A backlog keeps no process alive, so processes that all live for under a few seconds never drain one.

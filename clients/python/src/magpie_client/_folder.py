@@ -38,6 +38,7 @@ class Folder:
         self._shared = shared
         self.path = self._shared / secrets.token_hex(8)
         self._most_bytes = most_bytes
+        self._is_new = False
         self._used_bytes = 0
         self._measure_at_ms = 0
         # For each other folder: its time, and since when it has had that.
@@ -69,7 +70,12 @@ class Folder:
         _discard(self.path / file.name)
 
     def sync(self) -> None:
+        """A new folder's parents are synced only here, so that a slow disk gets the first file sooner."""
         with _or_gone():
+            if self._is_new:
+                _sync_folder(self._shared.parent)
+                _sync_folder(self._shared)
+                self._is_new = False
             _sync_folder(self.path)
 
     def replace(self, file: SpoolFile, parts: list[Content]) -> list[SpoolFile | None]:
@@ -120,8 +126,7 @@ class Folder:
         if not self.path.is_dir():
             for folder in self._shared.parent, self._shared, self.path:
                 folder.mkdir(0o700, parents=True, exist_ok=True)
-            _sync_folder(self._shared.parent)
-            _sync_folder(self._shared)
+            self._is_new = True
 
     def _check_room(self, more_bytes: int) -> None:
         """Measuring lists all the source's folders, so it gets a hundredth of the time."""

@@ -129,8 +129,7 @@ class Spool:
     def _write_job(self, writes: list[tuple[Copy, Content, BatchName | None]]) -> None:
         try:
             for copy, content, sent_as in writes:
-                if not self._outbox.abandoned:
-                    copy.file = self._folder.write(content, sent_as)
+                copy.file = self._folder.write(content, sent_as)
             self._folder.sync()
         except Exception:
             self._retry_at_ms = now_ms() + _RETRY_MS
