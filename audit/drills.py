@@ -24,6 +24,7 @@ import late  # noqa: F401
 import lists  # noqa: F401
 import mishaps  # noqa: F401
 import quiet  # noqa: F401
+import spools  # noqa: F401
 import surroundings  # noqa: F401
 import users  # noqa: F401
 from cluster import MAGPIE, Stuck

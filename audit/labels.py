@@ -93,6 +93,12 @@ def sender(rng: random.Random, load: Traffic, source: str) -> None:
             load.post(rng, *rng.choice(recent[-30:]))
 
 
+def as_line(command: str, e: Event) -> bytes:
+    """For the drivers in clients/conformance."""
+    fields = [command, e.merchant, e.region, e.latency_us, str(e.failed).lower(), e.time_ms, "" if e.amount is None else e.amount, e.unit, *itertools.chain(*e.labels)]
+    return ("\t".join(map(str, fields)) + "\n").encode()
+
+
 def application(rng: random.Random, load: Traffic, source: str) -> None:
     """A client library sends form 6, with its labels ranked in lists."""
     command = ["python3", "-B", "clients/conformance/driver.py"] if source.endswith("python") else ["node", "clients/conformance/driver.mjs"]
@@ -103,9 +109,7 @@ def application(rng: random.Random, load: Traffic, source: str) -> None:
     assert process.stdin
     while not load.quiet.wait(0.2):
         for e in note_batch(load, seen, (source,), [draw_event(rng, source) for _ in range(100)], by_library=True)["events"]:
-            fields = [rng.choice(["labelled", "handle"]), e.merchant, e.region, e.latency_us, str(e.failed).lower(), e.time_ms,
-                      "" if e.amount is None else e.amount, e.unit, *itertools.chain(*e.labels)]
-            process.stdin.write(("\t".join(map(str, fields)) + "\n").encode())
+            process.stdin.write(as_line(rng.choice(["labelled", "handle"]), e))
         process.stdin.flush()
     process.communicate(b"close\t30000\n")
 
