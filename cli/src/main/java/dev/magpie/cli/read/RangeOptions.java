@@ -87,7 +87,8 @@ final class RangeOptions {
     long oldest = latest - SummaryWriter.RETENTION_MS / layout.windowMs();
     long firstHour = Math.floorDiv(layout.startOf(asked.from()), HOUR_MS);
     long lastHour = Math.max(firstHour, Math.floorDiv(layout.startOf(asked.to()) - 1, HOUR_MS));
-    if (asked.from() >= oldest) {
+    // Windows of an hour or more are never parts of an hour.
+    if (asked.from() >= oldest || layout.windowMs() >= HOUR_MS) {
       return asked;
     }
     // The last hour is of use only whole, unless all its windows are still kept.

@@ -30,4 +30,10 @@ class RangeOptionsTest {
     assertThat(RangeOptions.widened(new Rollup.Windows(100, last), Layout.of(10_000, 1, 1), last))
         .isEqualTo(new Rollup.Windows(360, last));
   }
+
+  @Test
+  void anOldMonthOfHourLongWindowsKeepsItsLastHour() {
+    Rollup.Windows month = new Rollup.Windows(498_912, 499_655);
+    assertThat(RangeOptions.widened(month, Layout.of(3_600_000, 1, 1), 499_680)).isEqualTo(month);
+  }
 }
