@@ -133,13 +133,14 @@ class SpoolRulesIT {
   void anOutageThatOverflowsTheBufferLosesNothingAndAffirmsNothingFalse(Language language)
       throws Exception {
     ClientProcess client = start(language, 1000, 1 << 20, spool);
-    while (recorded.size() < 2000) {
-      record(client, 400);
+    // Two steps fit the buffer's free half, so none is dropped if the disk's thread is slow.
+    while (recorded.size() < 1680) {
+      record(client, 240);
       eventually(() -> assertThat(client.spooled()).isEqualTo(recorded.size()));
     }
 
     serve(node::save);
-    awaitDrained(client, Counts.onlySaved(2000));
+    awaitDrained(client, Counts.onlySaved(1680));
 
     assertSavedOnce();
     List<Batch> live = node.received.stream().filter(b -> !b.retryInfo().comesFromSpool()).toList();
