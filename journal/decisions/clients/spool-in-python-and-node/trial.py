@@ -1,6 +1,6 @@
 """Workers share one spool and send through a link that fails, while they are killed. Then the replay must hold each event once, at its own time.
 
-    trial.py python|node PORT FOLDER WORKERS RATE SECONDS SEED [pauses]
+    trial.py python|node|java PORT FOLDER WORKERS RATE SECONDS SEED [pauses]
 
 PORT is a node's on this machine. Its regions must be fixed to `eu`. With `pauses`, workers are also stopped until others adopt their files.
 """
@@ -61,7 +61,8 @@ def set_link(mode):
 
 def start(rate, kill_at):
     life = {"first": len(lives) * PER_LIFE, "log": FOLDER / f"{len(lives)}.log", "barred": chance.choice([0, 0, max(2, RATE)]), "paused": []}
-    program = [sys.executable, "-B", HERE / "worker.py"] if LANGUAGE == "python" else ["node", HERE / "worker.mjs"]
+    programs: dict[str, list] = {"python": [sys.executable, "-B", HERE / "worker.py"], "node": ["node", HERE / "worker.mjs"], "java": ["java", "-Xmx128m", "Worker"]}
+    program = programs[LANGUAGE]
     arguments = SOURCE, f"http://127.0.0.1:{link['port']}", FOLDER / "spool", life["first"], rate, kill_at, life["barred"]
     with open(life["log"], "w") as out, open(FOLDER / "warnings.log", "a") as warnings:
         environment = {**os.environ, "PYTHONPATH": str(HERE.parents[3] / "clients/python/src")}

@@ -19,6 +19,9 @@ final class BacklogSender implements Host.Guest {
   static final Outcome LEFT_ON_DISK =
       new Outcome.Unknown("the client closed before an answer came, and leaves it to the spool");
 
+  /** It sends nothing within this time of a window's end, so that the close has the processors. */
+  private static final long MAX_QUIET_MS = 1_000;
+
   private static final long MIN_PAUSE_MS = 20;
   private static final int MAX_EVENTS_PER_MS = 20;
   private static final long TROUBLE_PAUSE_MS = 1_000;
@@ -84,9 +87,16 @@ final class BacklogSender implements Host.Guest {
       answerByMs = nowMs + SILENCE_MS;
       return answerByMs;
     }
+    long clusterMs = greeting.timeMs() + nowMs - greetedAtMs;
+    long quietMs = Math.min(MAX_QUIET_MS, greeting.windowMs() / 10);
+    long sinceQuietMs = Math.floorMod(clusterMs + quietMs, greeting.windowMs());
+    if (sinceQuietMs < 2 * quietMs) {
+      resumeAtMs = nowMs + 2 * quietMs - sinceQuietMs + random.nextLong(quietMs);
+      return resumeAtMs;
+    }
     if (unsettled == null) {
       if (loading == null) {
-        loading = spool.nextOfBacklog(greeting.timeMs() + nowMs - greetedAtMs, greeting.form());
+        loading = spool.nextOfBacklog(clusterMs, greeting.form());
       }
       if (!loading.isDone()) {
         return NEVER;

@@ -55,7 +55,7 @@ final class SpoolBacklog {
       // Work that was asked for earlier may have yet to run, and must not rename the file.
       copy.name = null;
       if (name == null) {
-        lose(copy.events, copy.failed, "their file could not be written");
+        lose(copy.events, copy.failed, "their file is gone or could not be written");
         continue;
       }
       try {
@@ -166,7 +166,7 @@ final class SpoolBacklog {
         if (copy.name != null) {
           files.add(copy.name);
         } else {
-          lose(copy.events, copy.failed, "their file could not be written");
+          lose(copy.events, copy.failed, "their file is gone or could not be written");
         }
       }
     }
