@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one group notes of one window's events beside their merchants' counts: the latencies by
@@ -63,6 +64,11 @@ public final class RegionTallies {
   /** The number of regions that have events. */
   public int size() {
     return regions.size();
+  }
+
+  /** Null if the region has no event yet. */
+  public @Nullable Region known(String name) {
+    return regions.get(name);
   }
 
   /** For an event that counts. The region's first one fixes its limit at what is then stated. */

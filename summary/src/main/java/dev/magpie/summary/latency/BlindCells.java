@@ -141,10 +141,13 @@ final class BlindCells {
         free[place]--;
       } else {
         values[left++] = value;
-        int noted = Math.min(place, COUNT);
-        if (noted >= 0 && kept[noted] < Character.MAX_VALUE) {
-          kept[noted]++;
-        }
+      }
+    }
+    // Apart, since the loop above is quicker the less it holds.
+    for (int i = from; i < left; i++) {
+      int noted = Math.min(cellOf(values[i]) - first, COUNT);
+      if (noted >= 0 && kept[noted] < Character.MAX_VALUE) {
+        kept[noted]++;
       }
     }
     return left;

@@ -14,7 +14,7 @@ final class BatchTally {
   private final BatchView batch;
   private final DecodedEvents events;
   private final ToLongFunction<String> statedSlowUs;
-  // By the batch's number for the region, once an event of it has counted.
+  // By the batch's number for the region. Null until an event of it has counted in the window.
   private final Region[] regions;
   private int slow;
   private int failed;
@@ -25,6 +25,10 @@ final class BatchTally {
     this.statedSlowUs = statedSlowUs;
     events = batch.events;
     regions = new Region[batch.logged.regions().size()];
+    // Together, so that their cache misses overlap, and no event's branch on a first use is missed.
+    for (int i = 0; i < regions.length; i++) {
+      regions[i] = window.known(batch.logged.regions().get(i));
+    }
   }
 
   /** Each region's recorder gets its values in the events' order. */
@@ -50,42 +54,44 @@ final class BatchTally {
   private void addSmall(int[] latenciesUs) {
     int size = events.size();
     int[] atHome = batch.memory.values(size);
+    System.arraycopy(latenciesUs, 0, atHome, 0, size);
     int[] roaming = events.roamingEvents();
     int[] regionOf = events.roamingRegions();
-    int count = 0;
-    int from = 0;
+    int count = size;
     for (int i = 0, end = events.roamingCount(); i < end; i++) {
-      int event = roaming[i];
       if (regionOf[i] != events.homeRegion()) {
-        addOne(regionOf(regionOf[i]), event, latenciesUs[event]);
-        System.arraycopy(latenciesUs, from, atHome, count, event - from);
-        count += event - from;
-        from = event + 1;
+        addOne(regionOf(regionOf[i]), roaming[i], atHome[roaming[i]]);
+        atHome[roaming[i]] = -1;
+        count--;
       }
     }
-    System.arraycopy(latenciesUs, from, atHome, count, size - from);
-    count += size - from;
     if (count > 0) {
       Region home = regionOf(events.homeRegion());
+      int[] above = batch.memory.indexes(size);
+      int slowCount =
+          closeGaps(atHome, size, (int) Math.min(home.slowUs(), Integer.MAX_VALUE), above);
       home.latencies().addAll(atHome, 0, count);
-      addSlowAtHome(latenciesUs, (int) Math.min(home.slowUs(), Integer.MAX_VALUE));
-    }
-  }
-
-  private void addSlowAtHome(int[] latenciesUs, int slowUs) {
-    int[] above = batch.memory.indexes(events.size());
-    int count = 0;
-    // A call in this loop would double its time.
-    for (int event = 0, size = events.size(); event < size; event++) {
-      if (latenciesUs[event] > slowUs) {
-        above[count++] = event;
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      if (events.regions()[above[i]] == events.homeRegion()) {
+      for (int i = 0; i < slowCount; i++) {
         addSlow(above[i]);
       }
     }
+  }
+
+  /**
+   * Moves the latencies that are not negative to the front. Lists the events of those above the
+   * limit, and returns their number. A call in this loop would double its time.
+   */
+  private static int closeGaps(int[] latenciesUs, int size, int slowUs, int[] above) {
+    int slowCount = 0;
+    for (int event = 0, kept = 0; event < size; event++) {
+      int latencyUs = latenciesUs[event];
+      latenciesUs[kept] = latencyUs;
+      kept += ~latencyUs >>> 31;
+      if (latencyUs > slowUs) {
+        above[slowCount++] = event;
+      }
+    }
+    return slowCount;
   }
 
   private void addOne(Region region, int event, long latencyUs) {
