@@ -143,11 +143,21 @@ public final class ByteSink {
   public byte[] toBytesWith(List<byte[]> items) {
     int length = size;
     for (byte[] item : items) {
-      length += (Bits.widthOf(item.length | 1) + 6) / 7 + item.length;
+      length += sizedLength(item.length);
     }
     ByteSink whole = new ByteSink(length).raw(this);
     items.forEach(whole::sized);
-    return whole.size == whole.bytes.length ? whole.bytes : whole.toBytes();
+    return whole.finish();
+  }
+
+  /** What {@link #sized} writes for so many bytes. */
+  public static int sizedLength(int length) {
+    return (Bits.widthOf(length | 1) + 6) / 7 + length;
+  }
+
+  /** The bytes, without a copy if they fill the array. Nothing may be written afterwards. */
+  public byte[] finish() {
+    return size == bytes.length ? bytes : toBytes();
   }
 
   private void reserve(int more) {

@@ -84,12 +84,12 @@ public final class BatchItems {
       CodedEvents body = CodedEvents.of(batch, list);
       logged.add(LoggedBatch.of(batch, body, list));
       bodies.add(body);
-      bytes += Integer.BYTES + body.length();
+      bytes += ByteSink.sizedLength(body.length());
     }
     ByteSink events = new ByteSink(bytes);
     bodies.forEach(body -> body.writeTo(events.unsigned(body.length())));
     List<byte[]> items = beginWith(batches, regions);
-    items.add(events.toBytes());
+    items.add(events.finish());
     return items;
   }
 
