@@ -48,6 +48,20 @@ class LauncherTest {
     }
   }
 
+  /** The JVM only remarks on a pattern that it cannot read, among a container's JSON logs. */
+  @Test
+  void theJvmTakesTheCompilersCommandsWithoutAWord(@TempDir Path folder) throws Exception {
+    Path config = Files.writeString(folder.resolve("node.toml"), "");
+    assertThat(outputOfLauncher(config, "--dry-run")).doesNotContain("CompileCommand");
+    assertThat(outputOfLauncher(config, PRINT_FLAGS)).contains("CompileCommand=dontinline,");
+  }
+
+  /** Java cannot read over 4 KB of another process's arguments, and local nodes are found by them. */
+  @Test
+  void theOptionsLeaveRoomForLongPaths(@TempDir Path folder) throws Exception {
+    assertThat(launch(folder, "cache", "")).contains("dev.magpie.cli.Magpie").hasSizeLessThan(3072);
+  }
+
   @Test
   void aTestMayChooseAHeapAsAnOperatorWould(@TempDir Path folder) throws Exception {
     try (TemporaryCluster temporary = TemporaryCluster.create(folder, 3, SETTINGS)) {
@@ -187,12 +201,16 @@ class LauncherTest {
   }
 
   private static List<String> productionFlagsOf(LocalNode node, String options) throws Exception {
+    return flagsIn(outputOfLauncher(node.configFile(), options));
+  }
+
+  private static String outputOfLauncher(Path config, String options) throws Exception {
     ProcessBuilder launcher =
-        new ProcessBuilder("src/release/magpie", "node", "--config", node.configFile().toString());
+        new ProcessBuilder("src/release/magpie", "node", "--config", config.toString());
     launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
     launcher.environment().putAll(NO_CACHE);
     launcher.environment().put("MAGPIE_JAVA_OPTS", options);
-    return flagsIn(new String(launcher.start().getInputStream().readAllBytes(), UTF_8));
+    return new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
   }
 
   private static List<String> flagsIn(String output) {
