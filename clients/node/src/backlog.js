@@ -23,6 +23,18 @@ const MIN_PAUSE_MS = 20;
 const EVENTS_PER_MS = 20;
 // A fleet that returns together begins spread over this time.
 const MAX_PAUSE_MS = 2_000;
+const MAX_QUIET_MS = 1_000;
+
+/**
+ * The backlog pauses around a window's end, while the cluster makes its result. Senders resume at different times.
+ * @param {number} timeMs
+ * @param {number} windowMs
+ */
+export function quietForMs(timeMs, windowMs) {
+  const quietMs = Math.min(MAX_QUIET_MS, Math.floor(windowMs / 10));
+  const leftMs = 2 * quietMs - ((timeMs + quietMs) % windowMs);
+  return leftMs > 0 ? leftMs + randomInt(quietMs + 1) : 0;
+}
 
 export class Backlog {
   mustWait = false;
@@ -126,6 +138,7 @@ export class Backlog {
       if (this.mustWait) continue;
       try {
         const { link, takesCoded } = await this.#connectFor(file.sentAs?.session ?? this.#session);
+        if (!(await this.#sleep(quietForMs(nowMs() + link.clock.offsetMs, link.windowMs)))) break;
         const sentAs = file.sentAs ?? { session: this.#session, sequence: this.#sequence, stampMs: nowMs() + link.clock.offsetMs, form: takesCoded ? CODED_FORM : ROWS_FORM };
         const frame = this.#frame(sentAs, content);
         if (!file.sentAs) {

@@ -10,6 +10,7 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual, promisify } from "node:util";
 import { MagpieClient } from "magpie-client";
+import { quietForMs } from "../src/backlog.js";
 import { FrameWriter, Reader } from "../src/bytes.js";
 import { Folder } from "../src/folder.js";
 
@@ -251,6 +252,11 @@ describe("a spool", { concurrency: true }, () => {
     node.answer = (batch) => (heardAtMs.push(performance.now()), receipt(batch));
     await untilStats(newClient(), { saved: 8000 });
     assert.ok(heardAtMs.at(-1) - heardAtMs[0] >= 4000 / 20);
+  });
+
+  test("the backlog keeps away from a window's end", () => {
+    for (const [timeMs, leftMs] of [[9000, 2000], [10_000, 1000], [10_999, 1]]) assert.ok(Math.abs(quietForMs(timeMs, 10_000) - leftMs - 500) <= 500);
+    assert.deepEqual([quietForMs(8999, 10_000), quietForMs(11_000, 10_000), quietForMs(200, 2000), quietForMs(58_999, 60_000)], [0, 0, 0, 0]);
   });
 
   test("only a withdrawn batch goes again under other names", async (t) => {

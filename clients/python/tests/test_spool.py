@@ -210,6 +210,11 @@ class SpoolTest(unittest.TestCase):
         self.wait_for_stats(self.client(), saved=8000)
         self.assertGreaterEqual(max(heard_at.values()) - min(heard_at.values()), 4000 / 20_000)
 
+    def test_the_backlog_keeps_away_from_a_windows_end(self):
+        for time_ms, left_ms in (9_000, 2_000), (10_000, 1_000), (10_999, 1):
+            self.assertIn(_backlog.quiet_for_ms(time_ms, 10_000), range(left_ms, left_ms + 1_001))
+        self.assertEqual([_backlog.quiet_for_ms(*case) for case in ((8_999, 10_000), (11_000, 10_000), (200, 2_000), (58_999, 60_000))], [0] * 4)
+
     def test_only_a_withdrawn_batch_goes_again_under_other_names(self):
         self.leave_behind(4)
         self.leave_behind(7)

@@ -24,6 +24,7 @@ _MIN_PAUSE_MS = 20
 _EVENTS_PER_MS = 20
 # A fleet that returns together begins spread over this time.
 _MAX_PAUSE_MS = 2_000
+_MAX_QUIET_MS = 1_000
 
 _RANDOM = random.SystemRandom()
 
@@ -96,6 +97,8 @@ class Backlog:
             try:
                 if not self.must_wait:
                     link = self._link_for(file.sent_as.session if file.sent_as else self._session)
+                    if pause_ms := quiet_for_ms(now_ms() + link.clock.offset_ms, link.greeting.window_ms):
+                        continue
                     file = file if file.sent_as else self._give_name(file, content, link)
                     self._folder.sync()
                     frame = self._frame(file, content)
@@ -179,3 +182,10 @@ class Backlog:
         self._outbox.save_spooled(answer)
         if answer.field == "stamp":
             self._hang_up()
+
+
+def quiet_for_ms(time_ms: int, window_ms: int) -> int:
+    """The backlog pauses around a window's end, while the cluster makes its result. Senders resume at different times."""
+    quiet_ms = min(_MAX_QUIET_MS, window_ms // 10)
+    left_ms = 2 * quiet_ms - (time_ms + quiet_ms) % window_ms
+    return left_ms + _RANDOM.randint(0, quiet_ms) if left_ms > 0 else 0
