@@ -52,8 +52,10 @@ In that last round the buffer filled, probably because the disk stalled. At this
 | | Results before, ms after the end | While it drains | Backlog a second | Marked or lost |
 |---|---|---|---|---|
 | A pause after each answer, of twice its time | 260 to 594 | 1,071, 638, 873, 456, 394 | up to 5.1 M | none |
+| Also nothing within a second of a window's end (chosen) | 228 to 503 | 342, 403, 188, 240, 247, 195 | up to 4.8 M | none |
 
 I had guessed that the pause and the nodes' asked interval would be enough. They keep the cluster from refusing, but leave no idle processor for the close.
+The machine's other load differed between the two runs. In the second, the results' redated events added up to exactly 180,000,000.
 
 **Kills.** The [trial for Python and Node](spool-in-python-and-node/trial.py) ran twice with [a Java worker](the-spool/Worker.java), at a load of about 200 on 32 cores. Its buffer held only eight seconds.
 
