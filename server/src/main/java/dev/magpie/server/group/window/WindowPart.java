@@ -33,10 +33,6 @@ public record WindowPart(
 
   private static final byte LABELLED = 'l';
 
-  public WindowPart(Contribution summaries, WindowCounts counts, SuspectSummary suspects) {
-    this(summaries, counts, suspects, LateEvents.NONE, false, 0);
-  }
-
   /** Refuses parts that share a shard. */
   public static WindowPart fold(
       List<WindowPart> parts, FoldSettings settings, Stage stage, Executor helpers) {

@@ -18,9 +18,7 @@ import dev.magpie.summary.view.ViewSummaries;
 import dev.magpie.summary.view.WindowRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 
 /**
  * A node's part in the views. Nothing is folded or stored until a result has had a labelled event,
@@ -34,7 +32,6 @@ public final class Views {
   private final ViewCatalog catalog;
   private final ViewFold fold;
   private final ViewArchive archive;
-  private final List<BiConsumer<Long, ViewSummaries>> listeners = new CopyOnWriteArrayList<>();
 
   /** The context's executor has so many threads, and gives way to results. */
   public Views(
@@ -65,15 +62,6 @@ public final class Views {
     return archive.summaryOf(from, to, all -> all.only(views));
   }
 
-  /**
-   * While this node is the publisher, the listener gets each window's views once they are durable,
-   * in order. It runs on the publisher's loop, so it must be quick. A window that is stored just as
-   * a term ends may reach no listener.
-   */
-  public void onWindow(BiConsumer<Long, ViewSummaries> listener) {
-    listeners.add(listener);
-  }
-
   /** Folds and stores views, and has them judged, for as long as this node is the publisher. */
   public void accompany(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
     Executor inTurn = MoreExecutors.newSequentialExecutor(context.compute());
@@ -83,15 +71,13 @@ public final class Views {
             archive,
             term,
             window -> fold.fold(window, term),
-            (window, views) -> {
-              listeners.forEach(listener -> listener.accept(window, views));
-              labels.thenAccept(
-                  usual ->
-                      inTurn.execute(
-                          () ->
-                              usual.observe(
-                                  window, WindowRows.of(views, window, catalog.knownViews()))));
-            })
+            (window, views) ->
+                labels.thenAccept(
+                    usual ->
+                        inTurn.execute(
+                            () ->
+                                usual.observe(
+                                    window, WindowRows.of(views, window, catalog.knownViews())))))
         .start();
   }
 

@@ -18,6 +18,7 @@ import dev.magpie.server.group.window.WindowCounts;
 import dev.magpie.server.group.window.WindowPart;
 import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
 import dev.magpie.summary.suspect.SuspectSummary;
@@ -111,7 +112,10 @@ class WindowCollectorTest {
         String name = "r" + region;
         dice.longs(1000, 0, 1L << 40).forEach(latency -> shard.add("m", name, latency));
       }
-      parts.add(new WindowPart(shard.seal(0), WindowCounts.NONE, SuspectSummary.NONE).toBytes());
+      parts.add(
+          new WindowPart(
+                  shard.seal(0), WindowCounts.NONE, SuspectSummary.NONE, LateEvents.NONE, false, 0)
+              .toBytes());
     }
   }
 
