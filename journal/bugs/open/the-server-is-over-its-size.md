@@ -1,11 +1,12 @@
 # The server is over its size
 
-Status: open. It has about 3,800 lines more than 0.5.0's 83,888, and the aim is none more.
+Status: open. It has about 4,200 lines more than 0.5.0's 83,888, and the aim is none more.
 
+The last count was 88,100 lines: 83,724 in the module `server`, and 4,376 in `contracts`.
 Views, breakdowns, objectives and findings of labels took about 3,400 lines of the server, against an estimate of 1,450. Snapshots took 520.
-A second search for mechanisms to delete found 89 lines, after [the first](../../decisions/code/paying-for-lines.md) had found 191.
+A second search for mechanisms to delete found 89 lines, after [the first](../../decisions/code/paying-for-lines.md) had found 191. A third found 18.
 
-**`theServerDoesNotOutgrowItsLimit` passes only because `contracts` and `config`, 4,300 lines, became a module of their own.** That was done for the sake of this count, and deleted nothing.
+**`theServerDoesNotOutgrowItsLimit` passes only because `contracts` and `config`, 4,400 lines, became a module of their own.** That was done for the sake of this count, and deleted nothing.
 Its one real gain is that the compiler now keeps those packages from using the rest. So `ServerLayoutTest` also counts both modules together, and that test is expected to fail.
 
 What could still go, each at the price of a promise. The figures are estimates.
@@ -18,4 +19,5 @@ What could still go, each at the price of a promise. The figures are estimates.
 | Folders of formats 8 and 9 open directly, and not only through 0.5.0 | 400 |
 | BookKeeper's journal as a setting | 270 |
 
-Even all of these are a thousand lines short. Without a change of promises, the archive of views could share more with that of summaries, and about 600 lines that only commands run could leave the server.
+Even all of these are about 1,500 lines short. About 600 lines that only commands run could leave the server, which would delete nothing.
+The archive of views [has little more to share](../../decisions/code/paying-for-lines.md#a-third-search) with that of summaries.

@@ -1,6 +1,6 @@
 # Paying for new lines
 
-Status: in force. The server is below its limit mostly because code moved to other modules. Little could be deleted without a change in behaviour.
+Status: in force. The server's module is below its limit mostly because code moved to other modules. Little could be deleted without a change in behaviour.
 
 ## The problem
 
@@ -57,3 +57,16 @@ Labels needed about 1,500 more lines of room. A second reader followed all calls
 | Eight members that only tests called, and the login to an external ZooKeeper | Nothing |
 
 `Fleet` itself stays, since four tests put faults in through it. `SharedAnswer` and `SharedQuestion` look alike, but only one needs a loop. ZooKeeper's own client could replace Curator, which would save jars and no lines.
+
+## A third search
+
+With views and snapshots, the server was [over its size](../../bugs/open/the-server-is-over-its-size.md). This search scanned the class files and the sources, and read the two archives, `history.views` and the routes of ranges.
+It changed nothing in the voters, storage, the clock, closing or failover. It deleted 18 lines: the listeners of `Views`, which nobody added, and a constructor that one test called.
+
+| Guess | What was found |
+|---|---|
+| Views left dead code | One method that nothing calls. The other members without a caller serve Jackson, ZooKeeper or 0.5.0 |
+| Members that only tests call can go | There are twelve, of a few lines each. Most supply defaults to several tests, which would grow by more than the server shrinks. Deleting the short `Replays.open` was tried, and taken back for that reason |
+| Some parameters are never read, or always get one constant | The first are in the default methods of interfaces. The second are in records and private constructors |
+| Logic is repeated with other names or line breaks | Outside the packages that were left alone, 29 pairs of places share 36 tokens or more. The longest has 71, in six lines |
+| The archive of views repeats that of summaries | They already share `SideLog`, `RangeLogWriter`, the blocks and periods, and the loans of memory. The walks differ on purpose: `ArchiveWalk` caches what it folds and names lost windows, while `ViewArchive` keeps nothing and leaves them out |
