@@ -66,7 +66,7 @@ It changed nothing in the voters, storage, the clock, closing or failover. It de
 | Guess | What was found |
 |---|---|
 | Views left dead code | One method that nothing calls. The other members without a caller serve Jackson, ZooKeeper or 0.5.0 |
-| Members that only tests call can go | There are twelve, of a few lines each. Most supply defaults to several tests, which would grow by more than the server shrinks. Deleting the short `Replays.open` was tried, and taken back for that reason |
+| Members that only tests call can go | There were twelve, of a few lines each. Most supply defaults to several tests, which by estimate would grow as much as the server shrinks. Deleting the short `Replays.open` was tried, and taken back for that reason |
 | Some parameters are never read, or always get one constant | The first are in the default methods of interfaces. The second are in records and private constructors |
 | Logic is repeated with other names or line breaks | Outside the packages that were left alone, 29 pairs of places share 36 tokens or more. The longest has 71, in six lines |
 | The archive of views repeats that of summaries | They already share `SideLog`, `RangeLogWriter`, the blocks and periods, and the loans of memory. The walks differ on purpose: `ArchiveWalk` caches what it folds and names lost windows, while `ViewArchive` keeps nothing and leaves them out |
