@@ -11,6 +11,8 @@
 - [Exactly once from Kafka](decisions/clients/kafka-bridge.md): in force. Commit a batch's name and offsets first; withdraw it before setting records aside.
 - [Clients for Python and Node](decisions/clients/python-and-node-clients.md): in force. Binary batches on one connection, dated by the cluster's time, with a session for each process. Later: They send form 6 in place of rows.
 - [The Java client as one jar](decisions/clients/shaded-client.md): in force. One shaded jar that needs only SLF4J, with a plain servlet filter.
+- [The spool in Python and Node](decisions/clients/spool-in-python-and-node.md): in force. Both follow the Java client's design: one file for each batch, whose name is its state. This entry has what is their own.
+- [A spool is one file for each batch, and the file's name is its state](decisions/clients/the-spool.md): in force. All three clients copy unanswered events to a folder, and a group remembers their sessions for 25 hours. Python and Node have their own entry.
 
 ## decisions/code
 
@@ -18,7 +20,7 @@
 - [A group's code in eight packages](decisions/code/group-packages.md): in force. The server's folders follow an event's path, a group's retries, spans and senders are three packages side by side, and a test holds the directions.
 - [The server's folders](decisions/code/layout.md): in force. Contracts apart from what fulfils them, one job to a folder, and a test for both.
 - [One quota and one warm-up](decisions/code/one-quota-one-warm-up.md): in force. The API's limiters are one `Quota` and one `WarmUp` drives all warming; limiters with other rules stay apart, and the sample window stays.
-- [Paying for new lines](decisions/code/paying-for-lines.md): in force. The server is below its limit mostly because code moved to other modules. Little could be deleted without a change in behaviour.
+- [Paying for new lines](decisions/code/paying-for-lines.md): in force. The server's module is below its limit mostly because code moved to other modules. Little could be deleted without a change in behaviour.
 - [Repeats outside the server](decisions/code/repeats.md): in force. Merged within a module; kept where a checker must stand apart.
 - [Shorter documents](decisions/code/shorter-documents.md): in force. The manual has today's behaviour and the main arguments. Rare rules and old runs are in the five entries below.
 
@@ -50,6 +52,7 @@
 
 - [The archive](decisions/history/archive.md): in force. A file is named by its group and first window and written only if absent, so no two files ever overlap. Parquet is written by parquet-java without Hadoop, and S3 is reached by AWS's SDK.
 - [A backup compares what it has with what the cluster has](decisions/history/backup-by-comparing.md): in force. By the windows that its files cover, held against what the cluster has.
+- [Backups in a bucket](decisions/history/backup-to-s3.md): in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock.
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
 - [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): in force. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both.
 - [An hour is read back before its windows expire](decisions/history/history-before-expiry.md): in force. Once its hour has been read back from the history, and stored again if it lacked windows.
@@ -99,6 +102,7 @@
 - [Keeping data across upgrades](decisions/operations/keeping-data-across-upgrades.md): partly overturned. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. Later: Only the last release runs beside a new one.
 - [Kubernetes](decisions/operations/kubernetes.md): in force. Names that are cached for 1 s. The old node left too soon, and the new one took logs while it was cold.
 - [A lean archive](decisions/operations/lean-archive.md): in force. No RocksDB, but all that its pages link to.
+- [Callees that the compiler may not inline](decisions/operations/not-inlining.md): in force. The launcher names 29 patterns. C2 takes about a sixth less in a node's first minute and a quarter to a third less in the next half, at a lasting cost too small to tell.
 - [Only the last release runs beside this one](decisions/operations/one-release-back.md): in force. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
 - [A node's resident memory, and what an idle node does](decisions/operations/resident-memory.md): in force. G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive.
 - [When a node is safe to stop](decisions/operations/safe-to-stop.md): in force. When a fresh status shows that every holder of data has caught up.
@@ -109,6 +113,7 @@
 
 - [What has changed, and the baseline](decisions/results/baseline.md): partly overturned. Averages that freeze during a change, stored in each result's entry. Later: Changes are found in marked windows too.
 - [Labels and objectives on the dashboard](decisions/results/dashboard-labels.md): in force. Two more views on the same link and the same banners, and one new read, `/v1/labels`.
+- [Late events on the dashboard](decisions/results/dashboard-late-events.md): in force. The charts and a single window ask a rollup which windows lack requests.
 - [The dashboard](decisions/results/dashboard.md): in force. uPlot and plain modules; it marks whatever is partial or stale.
 - [Findings in windows that lack events, or have a backlog](decisions/results/findings-in-marked-windows.md): in force. A change begins or ends in any window, unless the missing events or the backlog could explain it; only windows without either teach the baseline.
 - [Leading with the incident](decisions/results/incident-first.md): in force. From the results alone, grouped by kind, and kept until it ends. It replaces the p99 badge.
@@ -231,12 +236,15 @@
 - [The summaries beside other libraries, at `644caa0`](measurements/earlier-comparisons.md): a measurement. 68 ns an event, where DataSketches took 98 to 198.
 - [Version 0.4 on real machines](measurements/faults-on-real-machines.md): a measurement. What faults cost on real machines.
 - [The first runs with faults on real machines](measurements/first-fault-runs.md): a measurement. It lost nothing in 105 faults, but a third of the takeovers were late.
+- [Magpie 0.2 beside Flink on Kafka](measurements/flink-beside-0-2.md): a measurement. Magpie kept three copies then. A later one is of 0.6.
+- [Magpie 0.6 beside Flink on Kafka](measurements/flink-beside-0-6.md): a measurement.
 - [Forty machines](measurements/forty-machines.md): a measurement. They held 50 M. Half of each machine went to the network's tunnels.
 - [Half the CPU: where the bottleneck went](measurements/half-the-cpu.md): a measurement. From the client port to storage's wake-ups, and then evenly everywhere. The CPU fell to 0.5 to 0.6, and cold starts on slow hosts still fail.
 - [Why three runs were late without a fault to explain it](measurements/late-without-a-fault.md): a measurement. Full cores, slow fresh memory, and one bug that keeps results 3.5 s late.
 - [The live heap levels off when the cache of summaries is full](measurements/live-heap-levels-off.md): a measurement. No leak was found. The growth was the cache of stored summaries, which stops at 2% of the heap.
 - [Measuring again after the rules for overload](measurements/measured-again.md): a measurement. No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy.
 - [What the network costs on forty machines](measurements/packets-and-bytes.md): a measurement. Mostly for packets, and not for bytes as the entry above guessed. Clients now send 8 bytes an event, and credit no longer exceeds the inbox.
+- [A restored breakdown can have other rows, but its bounds hold](measurements/restored-breakdowns.md): a measurement. The difference that a tester saw was reproduced. Every bound held, on the original and on two restored clusters.
 - [A restored rollup can have another top list, but its bounds hold](measurements/restored-rollup-bounds.md): a measurement. Every bound of four restored rollups held.
 - [What the roll call costs](measurements/roll-call-cost.md): a measurement. Its cost for a node grows with the cluster, but is small at 40 nodes. Not changed.
 - [The runs of 0.2 on many machines](measurements/runs-on-many-machines.md): a measurement. 100 M events a second; a machine among 40 carried 62% of one among five.
@@ -253,6 +261,7 @@
 - [The baseline: v0.1.0](measurements/version-0-1.md): a measurement. Version 0.1 took 4.8 server cores for the reference load. Later runs are held against it.
 - [Performance](measurements/version-0-2-on-real-machines.md): a measurement. Version 0.2 on real machines, healthy and under faults.
 - [Version 0.3 on real machines](measurements/version-0-3-on-real-machines.md): a measurement. Version 0.3 on real machines.
+- [What a late close waits for](measurements/what-a-late-close-waits-for.md): a measurement.
 - [What the simulation's seeds reach](measurements/what-the-seeds-reach.md): a measurement. The rarest in 280 seeds of 100,000.
 - [Where the time goes on forty machines](measurements/where-the-time-goes.md): a measurement.
 
@@ -961,6 +970,7 @@
 
 - [A merchant's backlog hid that its own events came late](bugs/0.6/history/backlog-hides-a-merchants-late-events.md)
 - [The first label could cost a new view its first windows](bugs/0.6/history/first-label-cuts-off-a-view.md)
+- [A flood of slow, rare values became a label's usual latency](bugs/0.6/history/flood-becomes-usual-latency.md)
 - [A new window made a node fold the same range twice](bugs/0.6/history/new-window-folds-a-range-twice.md)
 - [`complete_only` accepted the time of an outage](bugs/0.6/history/outage-passes-complete-only.md)
 - [A part that was made again from the log had no late events](bugs/0.6/history/rebuilt-part-lacks-late-events.md)
@@ -1001,8 +1011,9 @@
 
 ## bugs/0.6/testing
 
-- [A fault took away the torture's excuse for an earlier mark](bugs/0.6/testing/fault-takes-a-marks-excuse.md)
+- [The torture's judge excused marks for the wrong reason](bugs/0.6/testing/fault-takes-a-marks-excuse.md)
 - [The simulation's judge called a true mark false](bugs/0.6/testing/judge-calls-a-true-mark-false.md)
+- [Two storage tests began before all three members were in](bugs/0.6/testing/storage-tests-began-too-soon.md)
 - [The torture's judge of marks did not know a sender's own faults](bugs/0.6/testing/torture-judge-ignores-held-senders.md)
 
 ## bugs/0.6/voters
@@ -1013,12 +1024,14 @@
 ## bugs/0.6/windows
 
 - [Clients that failed to close marked every later window](bugs/0.6/windows/ended-sessions-mark-windows.md)
+- [A session's first watermark ended a window although an earlier batch was missing](bugs/0.6/windows/first-watermark-passes-a-gap.md)
 - [A rebalancing after a short outage kept results 40 s late for minutes](bugs/0.6/windows/handover-prolongs-hold.md)
 - [A window lacked half of its events behind false watermarks, and was not marked](bugs/0.6/windows/lagging-sender-unmarked.md)
 - [Beside a silent node, whole windows wait and are marked for batches of later ones](bugs/0.6/windows/later-batch-marks-whole-windows.md)
 - [When answers to senders were lost, a window was published empty and unmarked](bugs/0.6/windows/lost-answers-unmarked-window.md)
 - [A new, healthy cluster marked its first minute](bugs/0.6/windows/new-cluster-marks-windows.md)
 - [Sources that were heard only once marked a healthy cluster's windows](bugs/0.6/windows/one-off-sources-mark-windows.md)
+- [A planned move of a quiet log counted as a long outage](bugs/0.6/windows/planned-move-counts-as-outage.md)
 - [A sender that was refused, and then ends properly, marks a minute of whole windows](bugs/0.6/windows/refused-leaver-marks-minute.md)
 - [A stranded worker with a shared name was excused after a spike, or during an upgrade](bugs/0.6/windows/shared-name-excused.md)
 - [With a long grace, a short wait marked every open window](bugs/0.6/windows/short-wait-marks-open-windows.md)
