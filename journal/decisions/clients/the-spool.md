@@ -57,6 +57,11 @@ In that last round the buffer filled, probably because the disk stalled. At this
 I had guessed that the pause and the nodes' asked interval would be enough. They keep the cluster from refusing, but leave no idle processor for the close.
 The machine's other load differed between the two runs. In the second, the results' redated events added up to exactly 180,000,000.
 
+That trial has backlog from earlier processes only. Senders that return without a restart first send up to four old batches each from memory, which was not measured at this scale.
+
+**One sender is cut off for 50 s,** at 20,000 events a second, in one run. Its backlog drained at 14,000 a second, no window was marked after its return, and from the second on results came as early as before.
+Cut off again and closed, it left its minute of marked windows, as without a spool, and the next client sent the rest. The results counted exactly the 4,056,800 events recorded.
+
 **Kills.** The [trial for Python and Node](spool-in-python-and-node/trial.py) ran twice with [a Java worker](the-spool/Worker.java), at a load of about 200 on 32 cores. Its buffer held only eight seconds.
 
 | Workers × events/s | Lives | Saved | Twice or wrong | Missing |
@@ -72,7 +77,7 @@ The machine's other load differed between the two runs. In the second, the resul
 - A session's very first batch may never have arrived. A group that has since forgotten over 4,096 sessions may refuse it after 75 minutes. It is then `unknown`.
 - Batches that are sent and unanswered never leave memory, so a node that takes batches and gives no receipts can still fill a small buffer.
 - The limit on bytes is checked against the other workers' folders every ten seconds, so together they can pass it for that long.
-- No test cuts the power or hangs a real disk. Each Java client with a spool has a thread for it.
+- No test cuts the power or hangs a real disk; `SpoolTest` blocks the disk's thread. Each Java client with a spool has a thread for it.
 
 ## Wrong guesses
 

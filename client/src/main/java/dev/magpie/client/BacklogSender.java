@@ -61,9 +61,10 @@ final class BacklogSender implements Host.Guest {
   /**
    * Returns when to call again.
    *
-   * @param url null while the backlog must wait
+   * @param url of the live session's node, if it has one
+   * @param mayGo false while live events wait
    */
-  long advance(@Nullable String url, long nowMs) {
+  long advance(@Nullable String url, boolean mayGo, long nowMs) {
     if (nowMs >= answerByMs) {
       backOff();
     }
@@ -78,8 +79,8 @@ final class BacklogSender implements Host.Guest {
     if (resumeAtMs == NEVER) {
       resumeAtMs = nowMs + random.nextLong(START_WITHIN_MS);
     }
-    if (nowMs < resumeAtMs) {
-      return resumeAtMs;
+    if (nowMs < resumeAtMs || !mayGo) {
+      return mayGo ? resumeAtMs : NEVER;
     }
     if (link == null || greeting == null || !link.url().equals(url)) {
       disconnect();
@@ -111,7 +112,7 @@ final class BacklogSender implements Host.Guest {
     String session = unsettled.batch().id().session();
     if (linkSession != null && !linkSession.equals(session)) {
       disconnect();
-      return advance(url, nowMs);
+      return advance(url, true, nowMs);
     }
     linkSession = session;
     send(link, unsettled, nowMs);

@@ -134,7 +134,7 @@ final class Spooler {
   /** Lets the backlog go on if the live session is well. Returns when to call again. */
   long advance(@Nullable Link live, long nowMs) {
     boolean isWell = sequences.waitedMs(nowMs) < WELL_MS && !spool.counts.hasCopies();
-    long dueMs = backlog.advance(live != null && isWell ? live.url() : null, nowMs);
+    long dueMs = backlog.advance(live == null ? null : live.url(), isWell, nowMs);
     return Math.min(Math.min(dueMs, namedByMs), nowMs < closedByMs ? closedByMs : NEVER);
   }
 

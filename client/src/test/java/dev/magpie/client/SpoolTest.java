@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,40 @@ class SpoolTest {
     CountDownLatch closed = new CountDownLatch(1);
     thread.close(closed::countDown);
     closed.await();
+  }
+
+  @Test
+  void aDiskThatHangsHoldsLiveEventsForASecondAndLeavesAGap() throws Exception {
+    SpoolCounts counts = new SpoolCounts();
+    Outbox outbox = new Outbox(1 << 20, counts);
+    Spool thread = new Spool(SETTINGS, new SpoolFolder(spool, "api", 1 << 20), outbox, counts);
+    CountDownLatch written = new CountDownLatch(1);
+    CompletableFuture<Void> mended = new CompletableFuture<>();
+    outbox.add(0, 0, "spooled", "eu", 1, false);
+    thread.start(
+        () -> {
+          if (Thread.currentThread().getName().equals("magpie-spool")) {
+            written.countDown();
+            mended.join();
+          }
+        });
+    written.await();
+    SimulatedHost host = new SimulatedHost();
+    Sender sender = new Sender(SETTINGS, host, outbox, new SplittableRandom(1), thread);
+
+    outbox.add(0, 0, "live", "eu", 1, false);
+    sender.advance();
+    host.run(1500);
+
+    assertThat(host.stored).doesNotContainKey(0L);
+    assertThat(host.stored.values())
+        .flatMap(stored -> stored.batch().events())
+        .containsExactly(new Event(0, "live", "eu", 1));
+    assertThat(List.of(sender.stats().saved(), sender.stats().spooled())).containsOnly(1L);
+    sender.stop();
+    mended.complete(null);
+    sender.whenStopped().get();
+    assertThat(new Client().drain()).containsExactly(new Event(0, "spooled", "eu", 1));
   }
 
   private static List<Event> events(long seed, int count) {
