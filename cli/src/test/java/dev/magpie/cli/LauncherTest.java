@@ -56,7 +56,9 @@ class LauncherTest {
     assertThat(outputOfLauncher(config, PRINT_FLAGS)).contains("CompileCommand=dontinline,");
   }
 
-  /** Java cannot read over 4 KB of another process's arguments, and local nodes are found by them. */
+  /**
+   * Java cannot read over 4 KB of another process's arguments, and local nodes are found by them.
+   */
   @Test
   void theOptionsLeaveRoomForLongPaths(@TempDir Path folder) throws Exception {
     assertThat(launch(folder, "cache", "")).contains("dev.magpie.cli.Magpie").hasSizeLessThan(3072);
