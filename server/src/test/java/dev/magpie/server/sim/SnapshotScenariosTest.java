@@ -42,20 +42,22 @@ class SnapshotScenariosTest {
   }
 
   @Test
-  void aStandbyReadsNothingOfMostOfAWindow() {
+  void aStandbyReadsNothingOfMostOfAWindowAndHasLittleLeftAtItsEnd() {
     Simulation world = cluster(1);
     Host standby = standby(world, GROUP, 0);
     // The last read of the window before may end in this one.
     runUntilIntoWindow(world, 200);
     int read = standby.entriesRead.count(GROUP);
 
-    runUntilIntoWindow(world, WINDOW_MS - 4100);
+    runUntilIntoWindow(world, WINDOW_MS - 2600);
     assertThat(standby.entriesRead.count(GROUP)).isEqualTo(read);
-    runUntilIntoWindow(world, WINDOW_MS - 1000);
-    int warming = standby.entriesRead.count(GROUP) - read;
-    assertThat(warming).isBetween(1, entriesWithin(500));
     runUntilIntoWindow(world, WINDOW_MS - 10);
-    assertThat(standby.entriesRead.count(GROUP) - read).isEqualTo(warming);
+    int followed = standby.entriesRead.count(GROUP) - read;
+    assertThat(followed).isBetween(1, entriesWithin(2500));
+
+    world.ownerOf(GROUP).crash();
+    assertCompleteFor(world, 3000, 1000);
+    assertThat(standby.entriesRead.count(GROUP) - read - followed).isLessThan(followed);
   }
 
   @Test

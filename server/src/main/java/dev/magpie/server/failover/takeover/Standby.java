@@ -34,10 +34,13 @@ final class Standby {
     CLAIMING
   }
 
-  // For which share of a window it holds a snapshot. That differs, so that they come in turn.
-  private static final double LEAST_LEAD = 0.2;
-  private static final double LEAD_STEP = 0.02;
+  // For which share of a window it follows the log. That differs, so that they come in turn.
+  private static final double LEAST_LEAD = 0.15;
+  private static final double LEAD_STEP = 0.01;
   private static final int LEADS = 11;
+
+  // The senders' last batches come after this, and need the room.
+  private static final double FOLLOWS_UNTIL = 0.98;
 
   private final Context context;
   private final Loop loop;
@@ -194,8 +197,8 @@ final class Standby {
   }
 
   /**
-   * Only a failure near a window's end leaves no time to replay all of it. The snapshot comes well
-   * before, when a node has more room. The rest is replayed while this waits out a silence.
+   * Only a failure near a window's end leaves no time to replay all of it. So it follows only then,
+   * from a snapshot. That also keeps the code of a replay compiled.
    */
   private boolean follows() {
     double progress = duties.nextWindowProgress();
@@ -203,6 +206,6 @@ final class Standby {
         && mayFollow
         && isFirst()
         && progress >= followsFrom
-        && progress < 1;
+        && progress < FOLLOWS_UNTIL;
   }
 }

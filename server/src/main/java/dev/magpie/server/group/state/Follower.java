@@ -47,10 +47,9 @@ public final class Follower {
   // Only one replay runs at a time.
   private long largestEntryBytes;
 
-  // The last request for a snapshot, the latest result at that time, and the answer's mark.
+  // The last request for a snapshot, and the latest result at that time.
   private CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
   private long askedAfter = Long.MIN_VALUE;
-  private @Nullable DurableMark loadedMark;
 
   // Whether a snapshot waits for the running replay to stop.
   private volatile boolean overtaken;
@@ -87,7 +86,7 @@ public final class Follower {
 
   /**
    * Begins afresh with a snapshot from the owner, once for each result, and completes when that is
-   * loaded or not to be had. The next call replays a few entries, which keeps that code warm.
+   * loaded or not to be had. Later calls replay from there up to the mark.
    */
   public synchronized CompletableFuture<?> follow(DurableMark mark) {
     long latest = published.getAsLong();
@@ -112,7 +111,6 @@ public final class Follower {
                     return null;
                   });
     } else if (followed != null
-        && followed.equals(loadedMark)
         && mark.writer() == followed.writer()
         && mark.end() > followed.end() + 1
         && !last.isCompletedExceptionally()) {
@@ -127,7 +125,6 @@ public final class Follower {
         !last.isDone() && followed != null && followed.writer() == snapshot.mark().writer();
     if (term == null && (overtakes || followed == null)) {
       followed = snapshot.mark();
-      loadedMark = followed;
       overtaken = overtakes;
       last =
           leased(
