@@ -32,6 +32,7 @@ final class Hedge {
   private final long beganMs;
   private final long heldMs;
   private final Map<Integer, Long> nextAskMs = new HashMap<>();
+  private final Map<Integer, Long> postponedMs = new HashMap<>();
   private long lateFromMs = Long.MAX_VALUE;
 
   /**
@@ -55,7 +56,7 @@ final class Hedge {
 
   /** These groups have not sealed the window yet, so a standby could not make their parts. */
   void postpone(List<Integer> groups, long byMs) {
-    groups.forEach(group -> nextAskMs.merge(group, loop.nowMs() + byMs, Math::max));
+    groups.forEach(group -> postponedMs.merge(group, loop.nowMs() + byMs, Math::max));
   }
 
   /**
@@ -71,6 +72,7 @@ final class Hedge {
     List<Integer> due =
         missing.stream()
             .filter(ownerIsAsked)
+            .filter(group -> nowMs >= postponedMs.getOrDefault(group, 0L))
             .filter(group -> nowMs >= Math.max(lateFromMs, nextAskMs.getOrDefault(group, 0L)))
             .toList();
     // Many late parts mean a busy cluster, which a replay of each would make busier.
