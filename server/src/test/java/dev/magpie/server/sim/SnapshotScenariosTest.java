@@ -42,7 +42,7 @@ class SnapshotScenariosTest {
   }
 
   @Test
-  void aStandbyReadsNothingOfMostOfAWindowAndHasLittleLeftAtItsEnd() {
+  void aStandbyReadsNothingOfMostOfAWindow() {
     Simulation world = cluster(1);
     Host standby = standby(world, GROUP, 0);
     // The last read of the window before may end in this one.
@@ -51,13 +51,11 @@ class SnapshotScenariosTest {
 
     runUntilIntoWindow(world, WINDOW_MS - 2600);
     assertThat(standby.entriesRead.count(GROUP)).isEqualTo(read);
-    runUntilIntoWindow(world, WINDOW_MS - 10);
+    runUntilIntoWindow(world, WINDOW_MS - 100);
     int followed = standby.entriesRead.count(GROUP) - read;
     assertThat(followed).isBetween(1, entriesWithin(2500));
-
-    world.ownerOf(GROUP).crash();
-    assertCompleteFor(world, 3000, 1000);
-    assertThat(standby.entriesRead.count(GROUP) - read - followed).isLessThan(followed);
+    runUntilIntoWindow(world, WINDOW_MS - 10);
+    assertThat(standby.entriesRead.count(GROUP) - read).isEqualTo(followed);
   }
 
   @Test

@@ -234,6 +234,22 @@ class FollowerTest {
   }
 
   @Test
+  void aStandbyGoesOnFromItsSnapshotAsTheLogGrows() {
+    Standby standby = new Standby();
+    standby.answer.complete(snapshot());
+    for (int heartbeat = 0; heartbeat < 3; heartbeat++) {
+      save("between-" + heartbeat);
+      save("between-again-" + heartbeat);
+      standby.follower.follow(log.mark());
+    }
+    save("later");
+    log.firstRead = Long.MAX_VALUE;
+
+    assertThat(standby.knownAfterTakeOver()).containsExactly("first", "before", "later");
+    assertThat(log.firstRead).isEqualTo(log.entries.size() - 2);
+  }
+
+  @Test
   void aStandbyKeepsItsSnapshotInRoomThatItsNodesOwnersLeaveUnused() {
     Standby standby = new Standby();
     standby.newOwner().resize(1 << 20);
