@@ -61,10 +61,13 @@ final class Patience {
 
   /**
    * The same while a result waits, for a client that can ask without moving. What it has learnt of
-   * slow receipts does not count then: the most patient of a group's clients would set the time.
+   * slow receipts hardly counts then: the most patient of a group's clients would set the time. A
+   * first question costs a connection, which is dear where nodes are short of room.
    */
-  long leastSilenceMs(boolean hurried) {
-    return atMostLongest(quietMs + (hurried ? hurriedMinTimeoutMs() : minTimeoutMs));
+  long leastSilenceMs(boolean hasSpare) {
+    long firstMs =
+        crowded ? minTimeoutMs : Math.min(minTimeoutMs, timeoutMs(hurriedMinTimeoutMs()));
+    return atMostLongest(quietMs + (hasSpare ? hurriedMinTimeoutMs() : firstMs));
   }
 
   /**

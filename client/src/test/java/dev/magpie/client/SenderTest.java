@@ -1215,6 +1215,19 @@ class SenderTest {
     world.assertAllSavedOnce();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, c", "200, a"})
+  void whileAResultWaitsItAsksSoonerUnlessItsNodeIsShortOfRoom(int wishedMs, String node) {
+    World world = atItsOwner(1);
+    world.a.wishedIntervalMs = wishedMs;
+    world.load(SimulatedHost.WINDOW_MS - 1100 - 10);
+    world.a.state = State.PAUSED;
+    world.host.makeOwner("c");
+    world.load(500);
+
+    assertThat(world.sender.node()).contains(node);
+  }
+
   @Test
   void aSuccessorThatWasTooBusyToGreetIsReachedThroughAnotherNode() {
     World world = atItsOwner(1);
