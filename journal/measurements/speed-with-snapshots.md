@@ -1,6 +1,6 @@
 # Snapshots and staying clients, against 0.5.0
 
-Status: a measurement. The CPU fell by a fifth. A failure now costs about twice what it did with standbys that followed all the time.
+Status: a measurement. The CPU fell by a fifth. A failure cost about twice what it did with standbys that followed all the time; [that was traced and mended later](../decisions/failover/snapshots-that-were-not-there.md).
 
 The method is that of [the last measurement](speed-of-form-6-and-standbys.md): five two-core nodes, 12 M events a second, builds in turn. Every answer was checked and right, and no event was redated.
 "Host" is the CPU time, in seconds, for which the machine waited for its host.

@@ -1,6 +1,6 @@
 # A standby begins with a snapshot
 
-Status: in force. The first standby fetches a snapshot of the owner's state two to four seconds before a window's end, and replays the rest only if the owner falls silent. The heir of a planned move begins with one too.
+Status: in force, but [the standby now follows from its snapshot](snapshots-that-were-not-there.md), which it fetches about two seconds before a window's end. The heir of a planned move begins with one too.
 
 ## The problem
 

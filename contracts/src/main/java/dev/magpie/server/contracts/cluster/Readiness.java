@@ -9,10 +9,9 @@ public enum Readiness {
   REPLAY,
   /** As soon as the owner falls silent, while it waits to be sure. */
   // Off by default. It spares the snapshots, but a takeover at a window's end then replays the
-  // whole
-  // window, which at a high rate delays its result by a second or more. Choose it where the network
-  // matters more than that. See journal/decisions/failover/snapshots.md.
+  // whole window, which at a high rate delays its result by a second or more. Choose it where the
+  // network matters more than that. See journal/decisions/failover/snapshots.md.
   EARLY,
-  /** Likewise, but near a window's end from a snapshot of the owner's state, which it holds. */
+  /** Likewise, and near each window's end, from a snapshot of the owner's state. */
   FOLLOW
 }
