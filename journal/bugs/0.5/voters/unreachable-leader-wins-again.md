@@ -43,7 +43,7 @@ While the port stays blocked, each new connection takes a second longer. The req
 
 ## Test
 
-`SingleFaultTest.theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt`. Its first version passed without the fix, since the others may elect each other by chance. So it is sure to fail only if the port is not named.
+`SingleFaultTest.theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt`, which [is now two tests](../../0.6/testing/voter-led-before-it-named-the-port.md). Its first version passed without the fix, since the others may elect each other by chance. So it is sure to fail only if the port is not named.
 The tester's script did not show the bug in one run before the fix, nor in one after it.
 `twoVotersElectTheOneWhosePortIsOpenWhileTheThirdIsDown` fails without the second fix. Both now have a leader that does not call back, or they would no longer reach those rules.
 `twoVotersGoOnThoughTheOneWithTheLastWritesHasItsPortBlocked` was expected to fail until the leader called back. `afterAStopOfAllTheVoterWithTheLastWritesLeadsThoughItsPortIsBlocked` has no overrule. No automatic test calls back under TLS.

@@ -65,15 +65,30 @@ class SingleFaultTest {
     }
   }
 
+  /** Its own port is blocked too, or it might lead before it next says why it waits. */
   @Test
-  void theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt() throws Exception {
+  void aVoterNamesThePortOfALeaderThatItCannotReach() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3)) {
+      for (String id : List.of("v2", "v0")) {
+        int port = cluster.endpoint(id).ports().quorum();
+        cluster.startWithout(CALL_BACK, cluster.withOtherPorts(id, port));
+      }
+      cluster.overrule("v0", "v2");
+
+      int blocked = cluster.endpoint("v2").ports().quorum();
+      cluster.awaitWaiting("v0", "could not reach the quorum_port " + blocked + " of v2");
+    }
+  }
+
+  @Test
+  void theOthersPassOverALeaderWhosePortTheyCannotReach() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3)) {
       int blocked = cluster.endpoint("v2").ports().quorum();
       cluster.startWithout(CALL_BACK, cluster.withOtherPorts("v2", blocked));
       // Or by chance v1 might be elected at once.
       cluster.start("v0");
       cluster.overrule("v0", "v2");
-      cluster.awaitWaiting("v0", "could not reach the quorum_port " + blocked + " of v2");
+      cluster.servesUnless("v0", "could not reach the quorum_port " + blocked + " of v2");
 
       long startMs = RunningTime.nowMs();
       cluster.start("v1");
