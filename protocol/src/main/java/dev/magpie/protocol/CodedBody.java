@@ -12,8 +12,6 @@ final class CodedBody implements BatchBody {
 
   private final byte[] bytes;
   private final @Nullable NameList list;
-  // Null while the list is. An owner asks for them several times.
-  private final @Nullable List<String> regions;
   // By event. Made on first use, since only spans are asked for theirs one by one.
   private volatile byte @Nullable [] flags;
 
@@ -22,7 +20,6 @@ final class CodedBody implements BatchBody {
     this.bytes = bytes;
     this.events = events;
     this.list = events.listId() == NameList.NO_ID ? NameList.NONE : list;
-    this.regions = this.list == null ? null : events.regions(this.list);
   }
 
   private NameList list() {
@@ -81,7 +78,7 @@ final class CodedBody implements BatchBody {
 
   @Override
   public List<String> regions() {
-    return regions != null ? regions : events.regions(list());
+    return events.regions(list());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.magpie.protocol;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -263,12 +264,19 @@ public final class CodedEvents {
     if (speltRegions.size() == regionRanks.length) {
       return speltRegions;
     }
-    String[] all = new String[regionRanks.length];
-    for (int i = 0; i < all.length; i++) {
-      int rank = regionRanks[i];
-      all[i] = rank < 0 ? speltRegions.get(~rank) : list.regions().get(rank);
-    }
-    return List.of(all);
+    // A view, since most callers need few of the names, and each has left the cache.
+    return new AbstractList<>() {
+      @Override
+      public String get(int index) {
+        int rank = regionRanks[index];
+        return rank < 0 ? speltRegions.get(~rank) : list.regions().get(rank);
+      }
+
+      @Override
+      public int size() {
+        return regionRanks.length;
+      }
+    };
   }
 
   /** How many events have {@link EventFlags}. */

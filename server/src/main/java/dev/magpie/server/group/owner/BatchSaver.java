@@ -23,6 +23,7 @@ import dev.magpie.server.group.owner.Inbox.PendingBatch;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
 import dev.magpie.server.group.state.Admission;
 import dev.magpie.server.group.state.GroupState;
+import dev.magpie.server.group.window.RegionSieve;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.legacy.Arbitrate;
 import java.util.ArrayDeque;
@@ -145,6 +146,8 @@ final class BatchSaver {
     List<Runnable> answers = new ArrayList<>(pendingBatches.size());
     NextEntry entry = new NextEntry(open);
     List<BatchId> retried = new ArrayList<>();
+    // For this step only, since a region can be retired.
+    RegionSieve registered = new RegionSieve(region -> regions.knowsAll(List.of(region)));
     Batch lacksMemory = null;
     long nowMs = context.timeMs();
     if (firstStep) {
@@ -166,7 +169,7 @@ final class BatchSaver {
           if (earlier != null && state.noteRetry(batch)) {
             retried.add(batch.id());
           }
-          batch = earlier == null ? withItsList(batch) : batch;
+          batch = earlier == null ? withItsList(batch, registered) : batch;
           OpenWindows assignment =
               earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
           answers.add(() -> pending.answer().complete(assignment));
@@ -204,7 +207,7 @@ final class BatchSaver {
    * A new batch whose list cannot be used is withdrawn in the log. So no try of it is ever saved,
    * whichever lists a later owner knows, and its sender can encode the events again.
    */
-  private Batch withItsList(Batch batch) {
+  private Batch withItsList(Batch batch, RegionSieve registered) {
     if (batch.listId() == NameList.NO_ID) {
       return batch;
     }
@@ -214,7 +217,7 @@ final class BatchSaver {
     NameList list = state.lists().find(batch.listId(), batch.limits().audience());
     Batch bound = list == null ? null : batch.withList(list);
     // The node that took the batch has seen only the regions that it spells.
-    return bound != null && regions.knowsAll(bound.regions())
+    return bound != null && registered.failing(bound).isEmpty()
         ? bound
         : batch.withoutEvents(batch.retryInfo().asWithdrawal(), batch.settledBelow());
   }

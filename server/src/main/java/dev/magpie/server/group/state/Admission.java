@@ -46,13 +46,13 @@ public final class Admission {
   /** Charges for the batch, which must then be appended, or throws a {@link Refusal}. */
   public void admit(Batch batch, OpenWindows open) {
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
-    Growth worst = Growth.atWorst(batch);
-    if (tryCharge(batch, claims(recorders, recorder -> worst), false)) {
+    Function<WindowRecorder, Growth> worst = recorder -> recorder.worstGrowthOf(batch);
+    if (tryCharge(batch, claims(recorders, worst), false)) {
       return;
     }
     // Only now is it worth the time to see what is really held, and what the batch really adds.
     state.measure();
-    List<Claim> claims = claims(recorders, recorder -> worst);
+    List<Claim> claims = claims(recorders, worst);
     if (tryCharge(batch, claims, true)) {
       return;
     }

@@ -16,7 +16,7 @@ public final class BatchSize {
   public static boolean exceeds(long limitBytes, Batch batch, int group, Layout layout) {
     int shards = layout.firstShardOf(group + 1) - layout.firstShardOf(group);
     WindowCharge empty = new WindowCharge(shards);
-    Growth worst = Growth.atWorst(batch);
+    Growth worst = Growth.atWorst(batch, batch.regions());
     return bytesOf(worst, empty) > limitBytes
         && bytesOf(Growth.of(batch, shards, timeMs -> true), empty) > limitBytes;
   }

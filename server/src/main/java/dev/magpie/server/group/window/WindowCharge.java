@@ -54,12 +54,12 @@ public final class WindowCharge {
     }
 
     /** The same for a batch, which tells without a look at its events whether any has failed. */
-    public static Growth atWorst(Batch batch) {
+    static Growth atWorst(Batch batch, Collection<String> regions) {
       CodedEvents coded = batch.coded();
       if (coded != null) {
-        return ofAnyNames(coded.size(), coded.flaggedCount(), batch.regions());
+        return ofAnyNames(coded.size(), coded.flaggedCount(), regions);
       }
-      Growth worst = atWorst(batch.size(), batch.bytes().length, batch.regions());
+      Growth worst = atWorst(batch.size(), batch.bytes().length, regions);
       return batch.hasFlags()
           ? worst
           : new Growth(worst.events, worst.keyBytes, worst.slowBytes, 0, worst.regions);

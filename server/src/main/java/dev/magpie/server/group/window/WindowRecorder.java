@@ -62,6 +62,8 @@ public final class WindowRecorder {
   private long redated;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
   private final RegionTallies regions;
+  private final RegionSieve withEvents =
+      new RegionSieve(region -> suspects.limitOf(region) != SuspectRecorder.UNSET);
   // By the row's first shard, and by the list's id.
   private final Map<Integer, RowCounts> rows = new HashMap<>();
   private final Map<Long, KeyList> lists = new HashMap<>();
@@ -102,6 +104,11 @@ public final class WindowRecorder {
     return sources;
   }
 
+  /** The most that the batch can add. It names only the regions that have no events here yet. */
+  public Growth worstGrowthOf(Batch batch) {
+    return Growth.atWorst(batch, withEvents.failing(batch));
+  }
+
   /**
    * What the batch adds to this window, by a look at each of its events. From then on the window
    * saves memory rather than time, and lets no count wait.
@@ -132,11 +139,7 @@ public final class WindowRecorder {
   public Set<String> regionsWithoutLimit(List<Batch> batches, OpenWindows open) {
     Set<String> lacking = new LinkedHashSet<>();
     for (Batch batch : batches) {
-      for (String region : mayCount(batch, open) ? batch.regions() : List.<String>of()) {
-        if (suspects.limitOf(region) == SuspectRecorder.UNSET) {
-          lacking.add(region);
-        }
-      }
+      lacking.addAll(mayCount(batch, open) ? withEvents.failing(batch) : List.of());
     }
     return lacking;
   }
