@@ -411,8 +411,8 @@ public final class GroupState {
         newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, items).stating(limits);
     schedule.noteLogged(entry.itemBytes());
     log.accept(entry);
-    long recorded = summarise(entry, coded ? logged : new EntryReader().read(entry));
-    views.add(entry, logged);
+    List<LoggedBatch> read = coded ? logged : new EntryReader().read(entry);
+    long recorded = summarise(entry, read, batch -> views.add(entry, List.of(batch)));
     // An open window that is published or lost has no recorder.
     checkState(
         recorded == events || (recorded < events && recordedFrom > open.oldest()),
@@ -578,7 +578,7 @@ public final class GroupState {
   }
 
   /** Adds the batches of an entry to their windows, and returns how many events those took. */
-  long summarise(GroupEntry entry, List<LoggedBatch> batches) {
+  long summarise(GroupEntry entry, List<LoggedBatch> batches, Consumer<LoggedBatch> nextReader) {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
@@ -586,11 +586,7 @@ public final class GroupState {
     }
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
-    long recorded = 0;
-    for (WindowRecorder recorder : recorders.values()) {
-      recorded += recorder.add(entry, batches);
-    }
-    return recorded;
+    return WindowRecorder.addToEach(List.copyOf(recorders.values()), entry, batches, nextReader);
   }
 
   /** The recorders of the windows in which the batch may have events. */

@@ -81,7 +81,7 @@ public final class Replayer {
         state.senders().noteSaved(batch, entry.open(), entry.timeMs());
       }
     }
-    state.summarise(entry, batchesToRecord(entry, heads));
+    state.summarise(entry, batchesToRecord(entry, heads), batch -> {});
     state.followLists(reader.lists(), reader.heapBytes() - reader.lists().heapBytes());
     next++;
   }

@@ -24,7 +24,7 @@ final class BatchView {
   BatchView(LoggedBatch logged, Scratch memory) {
     this.memory = memory;
     this.logged = logged;
-    events = logged.loadInto(memory.decoder);
+    events = memory.eventsOf(logged);
     counted = events.size();
     merchants = events.merchants();
   }

@@ -63,13 +63,14 @@ public final class GroupViews {
       long window,
       OpenWindows open,
       List<LoggedBatch> batches) {
-    DecodedEvents decoder = Scratch.ofThisThread().decoder;
+    Scratch memory = Scratch.ofThisThread();
     long startMs = layout.startOf(window);
     long endMs = layout.endOf(window);
     for (LoggedBatch batch : batches) {
       BatchHead head = batch.head();
       if (WindowRecorder.mayCount(head, open, layout, window)
-          && recorder.takes(batch.loadInto(decoder).coded().hasLabels())) {
+          && recorder.takes(memory.eventsOf(batch).coded().hasLabels())) {
+        DecodedEvents decoder = memory.eventsOf(batch);
         BitSet leftOut = new BitSet();
         if (head.earliestMs() < startMs || head.latestMs() >= endMs) {
           long[] timesMs = decoder.timesMs();
@@ -83,7 +84,7 @@ public final class GroupViews {
         recorder.add(new BatchColumns(batch, decoder, leftOut));
       }
     }
-    decoder.clear();
+    memory.clear();
   }
 
   /** Gives up the recorder of a window whose seal is durable, if it has all of these views. */

@@ -1,7 +1,9 @@
 package dev.magpie.server.group.window;
 
 import dev.magpie.protocol.DecodedEvents;
+import dev.magpie.server.group.entry.LoggedBatch;
 import java.lang.ref.SoftReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread's working memory for one batch at a time, so that an event allocates nothing and the
@@ -13,7 +15,8 @@ final class Scratch {
   private static final ThreadLocal<SoftReference<Scratch>> OF_THREAD =
       ThreadLocal.withInitial(() -> new SoftReference<>(null));
 
-  final DecodedEvents decoder = new DecodedEvents();
+  private final DecodedEvents decoder = new DecodedEvents();
+  private @Nullable LoggedBatch loaded;
   private int[] values = {};
   private int[] indexes = {};
   private int[] merchants = {};
@@ -27,6 +30,23 @@ final class Scratch {
       OF_THREAD.set(new SoftReference<>(scratch));
     }
     return scratch;
+  }
+
+  /** The columns that are decoded stay so for whoever asks for the same batch next. */
+  @SuppressWarnings("ReferenceEquality")
+  DecodedEvents eventsOf(LoggedBatch batch) {
+    if (loaded != batch) {
+      loaded = null;
+      batch.loadInto(decoder);
+      loaded = batch;
+    }
+    return decoder;
+  }
+
+  /** Lets go of the last batch's bytes. */
+  void clear() {
+    loaded = null;
+    decoder.clear();
   }
 
   int[] values(int needed) {

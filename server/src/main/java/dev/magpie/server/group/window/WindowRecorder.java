@@ -149,14 +149,32 @@ public final class WindowRecorder {
    * alone decides how, so that everyone who reads it makes the same part.
    */
   public long add(GroupEntry entry, List<LoggedBatch> batches) {
-    Map<String, Long> stated = entry.slowUsIn(other -> other == window);
-    ToLongFunction<String> slowUs = region -> stated.getOrDefault(region, SuspectSummary.NO_LIMIT);
+    return addToEach(List.of(this), entry, batches, batch -> {});
+  }
+
+  /**
+   * As {@link #add} for each recorder, but a batch is decoded once, also for {@code nextReader}.
+   */
+  public static long addToEach(
+      List<WindowRecorder> recorders,
+      GroupEntry entry,
+      List<LoggedBatch> batches,
+      Consumer<LoggedBatch> nextReader) {
+    List<ToLongFunction<String>> stated = recorders.stream().map(r -> r.slowUsIn(entry)).toList();
     long counted = 0;
     for (LoggedBatch batch : batches) {
-      counted += add(entry, batch, slowUs);
+      for (int i = 0; i < recorders.size(); i++) {
+        counted += recorders.get(i).add(entry, batch, stated.get(i));
+      }
+      nextReader.accept(batch);
     }
-    Scratch.ofThisThread().decoder.clear();
+    Scratch.ofThisThread().clear();
     return counted;
+  }
+
+  private ToLongFunction<String> slowUsIn(GroupEntry entry) {
+    Map<String, Long> stated = entry.slowUsIn(other -> other == window);
+    return region -> stated.getOrDefault(region, SuspectSummary.NO_LIMIT);
   }
 
   /** {@code statedSlowUs} gives the limit that the entry states for a region in this window. */
