@@ -315,6 +315,27 @@ class ListScenariosTest {
     world.finish();
   }
 
+  /** The node that takes such a batch sees only a rank, so the owner must notice. */
+  @Test
+  void aListLetsNoEventIntoARegionThatHasBeenRetired() {
+    World world = new World(9);
+    world.addAudience("a").forEach(sender -> sender.homeRegion = Regions.RETIRING);
+    world.await("all have a list", 6, () -> world.allHave("-0"));
+    world.scheduler.runFor(WINDOW_MS);
+    assertThat(world.senders).allMatch(sender -> sender.savedWithList > 0);
+
+    world.senders.forEach(sender -> sender.dropsWithdrawn = true);
+    world.sim.regions.retired.lastFor(60_000);
+    // What was in the log already still gets its receipts.
+    world.scheduler.runFor(WINDOW_MS / 2);
+    world.senders.forEach(sender -> sender.savedWithList = 0);
+    world.scheduler.runFor(WINDOW_MS);
+
+    assertThat(world.live()).hasSize(1);
+    assertThat(world.senders).allMatch(sender -> sender.savedWithList == 0);
+    world.finish();
+  }
+
   @Test
   void anotherAudienceCannotUseAList() {
     World world = new World(4);

@@ -37,7 +37,9 @@ final class ListedSender {
   NameList list = NameList.NONE;
   LongSupplier merchants;
   int eventsInBatch = 130;
+  String homeRegion = "eu";
   boolean takesPieces = true;
+  boolean dropsWithdrawn;
   int savedWithList;
   int sentAgain;
 
@@ -72,7 +74,7 @@ final class ListedSender {
     for (int i = 0; i < eventsInBatch; i++) {
       long timeMs = scheduler.timeOfDayMs() - scheduler.between(0, INTERVAL_MS);
       String merchant = audience + "-" + merchants.getAsLong();
-      String region = i % 9 == 0 ? "near-" + audience : "eu";
+      String region = i % 9 == 0 ? "near-" + audience : homeRegion;
       events.add(new Event(timeMs, merchant, region, scheduler.upTo(1_000_000), i % 50 == 0));
     }
     if (!events.isEmpty()) {
@@ -141,7 +143,7 @@ final class ListedSender {
         Promise.TRUE_RECEIPT,
         () -> sent.id() + " is refused: " + refusal.detail());
     world.model.noteNeverSaved(sent);
-    if (unanswered.remove(sent.id())) {
+    if (unanswered.remove(sent.id()) && !dropsWithdrawn) {
       retiredId = batch.listId();
       list = list.id() == retiredId ? NameList.NONE : list;
       sentAgain++;
@@ -163,7 +165,7 @@ final class ListedSender {
     scheduler.check(
         IntStream.range(0, given.merchantCount())
                 .allMatch(rank -> given.merchant(rank).startsWith(audience + "-"))
-            && List.of("eu", "near-" + audience).containsAll(given.regions()),
+            && List.of(homeRegion, "near-" + audience).containsAll(given.regions()),
         Promise.OWN_LISTS,
         () -> audience + " is told of others' names in " + piece);
     list = takesPieces && given.id() != retiredId ? given : list;
