@@ -46,7 +46,7 @@ One run each, of 40 s without a cluster, with 50,000 merchants of uneven size. T
 | 5,000, with two labels and an amount | 24.6 / 24.1 | 3.8 / 2.6 | 79 / 120 | 15 ms | 20 ms |
 | 50,000 | 17.9 / 17.9 | 21.6 / 7.9 | 86 / 195 | 25 ms | 51 ms |
 
-Nothing was dropped. A backlog drains at about 16,000 events or 10 files a second for each process. No window was cut short while two drained beside live events.
+Nothing was dropped. Before the pause around each window's end was added, a backlog drained at about 16,000 events or 10 files a second for each process. No window was cut short while two drained beside live events.
 A folder of 43,000 files, which is a slow sender's day, was adopted with no turn of Node's loop over 29 ms. A real file system without free blocks or inodes was drained.
 
 ## What went wrong
@@ -59,5 +59,6 @@ A folder of 43,000 files, which is a slow sender's day, was adopted with no turn
 
 - Under gevent the disk's thread is a greenlet, so a sync holds up the application. That was not tried.
 - The three seconds hold only while a sync takes under one.
+- A file that something else deletes counts as `spooled` until the client comes to send it.
 - Node cannot end while one of its calls to the disk hangs.
 - A backlog keeps no process alive, so processes that all live for under a few seconds never drain one.
