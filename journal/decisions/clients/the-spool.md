@@ -69,7 +69,8 @@ Cut off again and closed, it left its minute of marked windows, as without a spo
 | 3 × 5,000 | 27 | 1,420,805 | 0 | 500, counted as dropped from a full buffer |
 | 4 × 500, with pauses of 8 s | 35 | 83,750 | 0 | 1,346, counted as unknown: the first limit below |
 
-`SpoolIT` was seen to fail with duplicates when a sent batch was written as new.
+**An hour.** `SpoolIT` shifts only the clients' clocks, since a group counts silence in seals. So it also ran once with a real wait of 62 minutes after the kill, and the default retention.
+All three clients passed. It was seen to fail with duplicates when a sent batch was written as new.
 
 ## Limits
 
