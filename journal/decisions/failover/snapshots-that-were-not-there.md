@@ -78,3 +78,9 @@ In the fourth and the last, claims came only after 1.04 to 1.15 s: a standby who
 - The heir of two groups closes them 350 to 570 ms after it serves, and the heir of one after 60 to 200. Whether that is its backlog or its last clients was not traced on the quiet machine.
 - The claim comes at 140 to 265 ms, the fence takes 120 to 150, and the result 70 to 130 after the last close.
 - At the third fault the restarted node has one or two logs, and the voters' leader none. So two nodes take all of a third one's six.
+
+## A reader's replay held up a fold
+
+With the standbys' new timing, `soDoesASplitAtTheEndOfALongWindow` had a result after 3,877 ms, where 3,800 are allowed. We first blamed the hedge, wrongly.
+A reader's replay of saved events had taken the publisher's threads for 345 ms, just as its last group was to be folded. Queries give way to a result that is due, and replays did not.
+They now read nothing while the last window's result is beyond its grace, for half a window at most. To hold them at every close would slow each export, and was not built.

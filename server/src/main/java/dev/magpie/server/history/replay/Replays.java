@@ -7,6 +7,7 @@ import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.group.entry.GroupEntry;
@@ -19,12 +20,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Reads saved events back from the logs, on any node. Thread-safe. */
 public final class Replays {
   private static final long PATIENCE_MS = 5000;
   private static final long ASK_TIMEOUT_MS = 1000;
+  private static final long POLL_MS = 50;
 
   /** A step ends at this size. Batches can take 30 times the room of their entries. */
   private static final int STEP_BYTES = 256 << 10;
@@ -34,8 +37,11 @@ public final class Replays {
 
   private final Context context;
   private final Loop loop;
+  private final LongSupplier published;
 
-  public Replays(Context context, Loop loop) {
+  /** The supplier gives the latest window that has a result. */
+  public Replays(Context context, Loop loop, LongSupplier published) {
+    this.published = published;
     this.context = context;
     this.loop = loop;
   }
@@ -70,12 +76,26 @@ public final class Replays {
         .thenApply(
             scan ->
                 new Reading(
-                    () -> LostEntries.refuseIfLost(scan.next(READ_BYTES), Retry::reasonOf),
+                    () ->
+                        LostEntries.refuseIfLost(
+                            afterLateResult().thenCompose(turn -> scan.next(READ_BYTES)),
+                            Retry::reasonOf),
                     filter.equals(EventFilter.ALL)
                         ? FilteredBatches.unfiltered(described)
                         : new FilteredBatches(filter, context.layout(), range, read, described)::of,
                     context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
+  }
+
+  /** A replay shares the threads that fold. A late result has them for half a window at most. */
+  private CompletableFuture<Void> afterLateResult() {
+    long window = context.currentWindow();
+    long intoMs = context.timeMs() - context.layout().startOf(window);
+    return published.getAsLong() == window - 2
+            && intoMs >= context.graceMs()
+            && intoMs < Math.min(PATIENCE_MS, context.layout().windowMs() / 2)
+        ? Futures.after(loop, POLL_MS).thenCompose(due -> afterLateResult())
+        : CompletableFuture.completedFuture(null);
   }
 
   /** Never after the range's first, so that a range which has expired is refused. */
