@@ -32,6 +32,7 @@ own time, label and amount, unless it was recorded in the last three seconds bef
 | 4 × 5,000 | | 84 / 86 | 2,004,890 / 2,084,770 | 0 | 0 / 0 |
 | 6 × 500 | pauses of 8 s | 93 / 85 | 219,580 / 210,148 | 0 | 10,928 / 52 |
 | 30 × 200 | a node is killed | 280 / 311 | 430,092 / 415,109 | 0 | 1,209 / 0 |
+| 4 × 500 | the final code | 41 / 40 | 119,880 / 125,151 | 0 | 0 / 0 |
 
 So `unknown` overstates: all those events were saved. A paused worker counts what another has adopted from it. And a kill between a receipt and the file's removal leaves a batch that gets 409, if its session had called it settled.
 Only workers that closed reported their counts. No trial cut the power.
