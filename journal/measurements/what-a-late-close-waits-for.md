@@ -8,3 +8,7 @@ Status: a measurement.
 Which senders did they wait for, and were those senders' last batches made late, or held up on their way?
 The tail is a matter of the number of machines, and ten did not show it. So this takes forty servers, and about sixty senders with eight cores each, without a replay.
 Each close now logs its last awaited sources and when their last batch was made, and the senders' machines are sampled as the servers are.
+
+## The second question
+
+Do the tails go once the client keeps its late cut, an inbox takes two nodes' credit, and a strained node sheds logs early? The cluster has the same shape, and nodes also log their waits for credit.
