@@ -119,6 +119,23 @@ class LateOwnerScenariosTest {
     assertThat(world.logsServedBy(slow)).isBetween(1, before / 2);
   }
 
+  /** Its threads come round promptly, so no probe shows why its parts are late. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPublisherThatIsShortOfRoomGivesLogsUpAfterItsFirstLateClose(boolean shortOfRoom) {
+    Simulation world = loaded(18, 5, 16);
+    Host slow = world.ownerOf(Context.RESULTS_LOG);
+    int before = world.logsServedBy(slow);
+    world.hosts.forEach(host -> host.groupBytesPerMs = 0);
+    world.hosts.forEach(host -> requireNonNull(host.core()).groups().setShortOfRoom(shortOfRoom));
+    world.scheduler.runFor(WINDOW_MS / 2);
+    slow.logDelayMs = 900;
+    slow.slowLogs.lastFor(500);
+    world.scheduler.runFor(WINDOW_MS / 4);
+    assertThat(world.logsServedBy(slow)).isEqualTo(shortOfRoom ? before / 2 : before);
+    assertThat(world.ownerOf(Context.RESULTS_LOG).equals(slow)).isEqualTo(!shortOfRoom);
+  }
+
   /** Any owner would wait for them. */
   @RepeatedTest(1)
   void partsThatAreLateForTheirSendersMoveNothing() {

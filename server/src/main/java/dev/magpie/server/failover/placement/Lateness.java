@@ -16,6 +16,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -79,7 +80,8 @@ public final class Lateness {
 
   /**
    * Or if its parts took half as long, and this much less. Parts may be late for their senders'
-   * sake, so three or more of this node's probes must also have been slow meanwhile.
+   * sake, so three or more of this node's probes must also have been slow meanwhile, unless it is
+   * short of room. Its batches then also wait where no probe goes, as in its network stack.
    */
   private static final long LATE_PARTS_MS = 400;
 
@@ -97,6 +99,7 @@ public final class Lateness {
   private final Loop loop;
   private final Supplier<CompletableFuture<?>> threadsTurn;
   private final LongSupplier events;
+  private final BooleanSupplier isShortOfRoom;
   private final long[] probes = new long[PROBES];
   private final Map<String, Heard> heard = new HashMap<>();
   private final Set<String> asking = new HashSet<>();
@@ -132,9 +135,15 @@ public final class Lateness {
   /**
    * @param threadsTurn completes when each thread that a batch passes has come round
    * @param events counts those that this node's groups have logged since the last call
+   * @param isShortOfRoom whether the node asks its senders for fewer batches
    */
   public Lateness(
-      Context context, Loop loop, Supplier<CompletableFuture<?>> threadsTurn, LongSupplier events) {
+      Context context,
+      Loop loop,
+      Supplier<CompletableFuture<?>> threadsTurn,
+      LongSupplier events,
+      BooleanSupplier isShortOfRoom) {
+    this.isShortOfRoom = isShortOfRoom;
     this.context = context;
     this.loop = loop;
     this.threadsTurn = threadsTurn;
@@ -223,7 +232,8 @@ public final class Lateness {
           followWindow();
           if (window == closing && made.add(group) && partsMs < 0 && 2L * made.size() >= groups) {
             partsMs = Math.max(0, afterMs);
-            heldPartsUp = heldMs >= LATE_PARTS_MS * 3 / 4 && !hasOwnSurge();
+            boolean isToBlame = heldMs >= LATE_PARTS_MS * 3 / 4 || isShortOfRoom.getAsBoolean();
+            heldPartsUp = isToBlame && !hasOwnSurge();
           }
         });
   }

@@ -83,6 +83,7 @@ public final class Groups {
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
+  private volatile boolean shortOfRoom;
   private volatile Supplier<List<View>> views = List::of;
   private volatile Consumer<Loop> hungThreadAction = hung -> {};
   private volatile BiConsumer<Integer, Long> partAction = (group, window) -> {};
@@ -312,7 +313,12 @@ public final class Groups {
 
   /** While the node asks for longer intervals, its groups flush half as often. */
   public void setShortOfRoom(boolean isShort) {
+    shortOfRoom = isShort;
     forEachOwner(owner -> owner.setShortOfRoom(isShort));
+  }
+
+  public boolean isShortOfRoom() {
+    return shortOfRoom;
   }
 
   private void forEachOwner(Consumer<GroupOwner> action) {
