@@ -12,3 +12,7 @@ Each close now logs its last awaited sources and when their last batch was made,
 ## The second question
 
 Do the tails go once the client keeps its late cut, an inbox takes two nodes' credit, and a strained node sheds logs early? The cluster has the same shape, and nodes also log their waits for credit.
+
+## The third question
+
+Shedding early collapsed that run. Do the tails go without it, if a node that is short of room sheds at its first late close?
