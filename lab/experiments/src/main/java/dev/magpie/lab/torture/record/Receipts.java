@@ -60,26 +60,27 @@ public final class Receipts implements BatchListener {
   }
 
   /**
-   * Moves the hashing of the clients' events to a thread of its own. It costs more than sending
+   * Moves the hashing of the clients' events to threads of its own. It costs more than sending
    * them, and would hold up the last batches of a window, which no real client's listener does.
    */
   void sumAside() {
     aside = true;
-    notebook.start(
-        "sums",
-        Promise.NONE_LOST,
-        () -> {
-          while (true) {
-            Runnable sum = sums.take();
-            long intoWindowMs = Math.floorMod(notebook.nowMs(), layout.windowMs());
-            long quietMs = layout.windowMs() / QUIET_ONE_IN - intoWindowMs;
-            if (quietMs > 0) {
-              Thread.sleep(quietMs);
-            }
-            sum.run();
-            unsummed.decrementAndGet();
-          }
-        });
+    for (int i = 0; i <= Runtime.getRuntime().availableProcessors() / 4; i++) {
+      notebook.start("sums", Promise.NONE_LOST, this::keepSumming);
+    }
+  }
+
+  private void keepSumming() throws InterruptedException {
+    while (true) {
+      Runnable sum = sums.take();
+      long intoWindowMs = Math.floorMod(notebook.nowMs(), layout.windowMs());
+      long quietMs = layout.windowMs() / QUIET_ONE_IN - intoWindowMs;
+      if (quietMs > 0) {
+        Thread.sleep(quietMs);
+      }
+      sum.run();
+      unsummed.decrementAndGet();
+    }
   }
 
   boolean areSummed() {
