@@ -29,7 +29,9 @@ public interface LogWriter {
   /** Thread-safe. */
   DurableMark mark();
 
-  /** Whether this writer took over in the mark's segment, so that no other has written since. */
+  /**
+   * Whether the log that this writer took over has the very entries that the mark called durable.
+   */
   boolean follows(DurableMark earlier);
 
   /** False while disks are so full that only the few entries which free space should be written. */

@@ -73,7 +73,7 @@ final class SegmentWriter implements LogWriter {
 
   private final Shared shared;
   private final String log;
-  private final long takenLedger;
+  private final Manifest taken;
   private final long start;
   private final Duration maxAge;
 
@@ -108,7 +108,7 @@ final class SegmentWriter implements LogWriter {
       LedgerWriter ledger) {
     this.shared = shared;
     this.log = log;
-    this.takenLedger = taken.openLedger();
+    this.taken = taken;
     this.start = segment.first();
     this.reported = start;
     this.maxAge = shared.settings().segmentAge().apply(log);
@@ -243,7 +243,7 @@ final class SegmentWriter implements LogWriter {
 
   @Override
   public boolean follows(DurableMark earlier) {
-    return earlier.segment() == takenLedger;
+    return taken.continues(earlier.segment(), earlier.end());
   }
 
   @Override

@@ -160,7 +160,10 @@ public final class Follower {
       }
       // A log's last entry must be read from two copies, until the next one calls it durable.
       boolean grows = followed != null && mark.end() > followed.end() && !isPartWanted();
-      followed = mark;
+      // A snapshot may be ahead of the mark, and a takeover must know how far the state has come.
+      boolean lags =
+          followed != null && followed.writer() == mark.writer() && followed.end() > mark.end();
+      followed = lags ? followed : mark;
       last = extend(grows ? mark.end() - 1 : mark.end(), true).thenApply(this::grantWish);
     }
     return last;

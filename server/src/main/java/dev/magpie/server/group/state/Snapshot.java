@@ -51,7 +51,8 @@ public record Snapshot(DurableMark mark, byte[] bytes) {
     GroupMemory.Lease lease = memory.newLease();
     // The message has a copy.
     IntPredicate fits = size -> size <= MAX_BYTES && lease.tryResize(2L * size);
-    byte[] bytes = write(state, term.nextIndex(), fits).orElse(null);
+    long index = term.nextIndex();
+    byte[] bytes = write(state, index, fits).orElse(null);
     if (bytes == null) {
       lease.close();
       return CompletableFuture.failedFuture(Refusal.unavailable("the log must be replayed"));
@@ -66,7 +67,10 @@ public record Snapshot(DurableMark mark, byte[] bytes) {
               if (!durable.isDone()) {
                 throw Refusal.unavailable("the log's last entries are not durable yet");
               }
-              return new Snapshot(durable.join(), bytes);
+              // The writer tells of a durable entry before it moves its mark.
+              DurableMark mark = durable.join();
+              long end = Math.max(index, mark.end());
+              return new Snapshot(new DurableMark(mark.writer(), end, mark.segment()), bytes);
             });
   }
 

@@ -84,6 +84,17 @@ public record Manifest(
     return next.first() - next.lostBefore();
   }
 
+  /**
+   * Whether the log still has what was durable below this index while this ledger was open, and no
+   * end of it has been given up since.
+   */
+  public boolean continues(long ledger, long end) {
+    int place = segments.stream().map(Segment::ledger).toList().indexOf(ledger);
+    return place >= 0
+        && endOf(place) >= end
+        && segments.stream().skip(place + 1).allMatch(later -> later.lostBefore() == 0);
+  }
+
   public Stretch stretchAt(int place) {
     Segment segment = segments.get(place);
     return place + 1 == segments.size()

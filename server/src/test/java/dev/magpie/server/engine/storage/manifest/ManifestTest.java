@@ -42,6 +42,18 @@ class ManifestTest {
   }
 
   @Test
+  void continuesAMarkPastARollOverButNotPastAnEndThatWasCutOrGivenUp() {
+    Manifest first = Manifest.EMPTY.continuedBy(segment(1, 0), 1);
+    assertThat(first.continues(1, 8)).isTrue();
+    assertThat(first.continuedBy(segment(2, 8), 1).continues(1, 8)).isTrue();
+
+    assertThat(first.continuedBy(segment(2, 7), 2).continues(1, 8)).isFalse();
+    assertThat(first.continuedBy(segment(2, 0), 2).continues(1, 8)).isFalse();
+    assertThat(first.continuedBy(new Segment(2, 9, List.of("a"), 1), 2).continues(1, 8)).isFalse();
+    assertThat(first.continues(2, 8)).isFalse();
+  }
+
+  @Test
   void trimsOnlyWholeClosedSegments() {
     Manifest manifest =
         new Manifest(1, List.of(segment(1, 0), segment(2, 10), segment(3, 20)), 0, 0);
