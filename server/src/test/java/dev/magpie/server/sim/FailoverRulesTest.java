@@ -495,6 +495,18 @@ class FailoverRulesTest {
             "inTurn.removeAll(inherited);",
             ""),
         new Rule(
+            "an heir goes back to what it has carried",
+            "LateOwner.anHeirThatTurnsLate",
+            LIMIT,
+            "proven = owned.size();",
+            ""),
+        new Rule(
+            "an heir takes only so many logs",
+            "LateOwner.theLastPromptNodes",
+            LIMIT,
+            "nodes - Math.max(1, nodes / 4)",
+            "1"),
+        new Rule(
             "the link is part of a batch's wait",
             "LateOwner.aSlowLink",
             LATENESS,

@@ -336,6 +336,36 @@ class LateOwnerScenariosTest {
     assertThat(world.logsServedBy(cold)).isEqualTo(before);
   }
 
+  @RepeatedTest(1)
+  void anHeirThatTurnsLateGivesUpOnlyAsManyLogsAsItHasGained() {
+    Simulation world = loaded(19, 5, 19);
+    Host heir = world.ownerOf(Context.groupLog(0));
+    int before = world.logsServedBy(heir);
+    String log =
+        Context.logsOf(world.plan.layout()).stream()
+            .filter(one -> !world.ownerOf(one).equals(heir))
+            .findAny()
+            .orElseThrow();
+    requireNonNull(heir.core())
+        .context()
+        .directory()
+        .claim(log, world.metadata.truth().epochOf(log));
+    world.await("it has one more", 1000, () -> world.logsServedBy(heir) > before);
+    stutter(world, heir, 8, 200);
+    world.scheduler.runFor(3500);
+    assertThat(world.logsServedBy(heir)).isEqualTo(before);
+  }
+
+  @RepeatedTest(1)
+  void theLastPromptNodesDoNotGetTheLogsOfAllLateOnes() {
+    Simulation world = loaded(20, 5, 19);
+    List<Host> slow = world.hosts.subList(0, 3);
+    slow.forEach(host -> host.groupBytesPerMs /= 4);
+    world.hosts.subList(3, 5).forEach(host -> host.groupBytesPerMs = 0);
+    world.scheduler.runFor(4500);
+    assertThat(world.hosts.subList(3, 5)).map(world::logsServedBy).containsOnly(5);
+  }
+
   /** As after a step in the rate. The partners of most of them have no room either. */
   @RepeatedTest(1)
   void eightSlowNeighboursOfTwentyFourGiveLogsToMachinesFarAway() {

@@ -20,10 +20,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How many logs this node takes. It works as TCP's window does. A node that is late gives half of
- * its logs to the roomiest nodes at once, and again if that was not enough. After a pause, each
- * window in which it has shown room earns it one more, until it has its share. A node that loses a
- * log takes none until it has done the same. A node that joins a running cluster begins at none and
- * doubles them. Belongs to the controller's loop.
+ * its logs to the roomiest nodes at once, or only as many as it has just gained, and again if that
+ * was not enough. After a pause, each window in which it has shown room earns it one more, until it
+ * has its share. A node that loses a log takes none until it has done the same. A node that joins a
+ * running cluster begins at none and doubles them. Belongs to the controller's loop.
  */
 public final class LogLimit {
   private static final Logger LOG = LoggerFactory.getLogger(LogLimit.class);
@@ -57,6 +57,8 @@ public final class LogLimit {
   private Placement placement;
   private List<String> owned = List.of();
   private @Nullable Integer most;
+  // How many logs it had when it last showed room.
+  private int proven;
   private int doublings;
   private boolean wasLate;
   private boolean raisedSinceCut;
@@ -120,6 +122,11 @@ public final class LogLimit {
     return most == null || owned.size() + claims < most;
   }
 
+  /** Likewise from a late owner. */
+  public boolean canRelieve(int claims) {
+    return owned.size() + claims < mostOfAnHeir();
+  }
+
   /** This node is about to take the log from a late owner. */
   public void noteInherited(String log) {
     inherited.add(log);
@@ -151,6 +158,7 @@ public final class LogLimit {
       judgedMs = loop.nowMs();
       boolean gainsOne = wasLate && !owned.isEmpty() && owned.size() < share();
       if (lateness.endTrial(gainsOne ? 1 + 1.0 / owned.size() : 1) && (ready || wasOnlyAway())) {
+        proven = owned.size();
         if (!isResting()) {
           raise();
         } else if (steady && loop.nowMs() - cutMs >= pauseMs()) {
@@ -179,16 +187,26 @@ public final class LogLimit {
     return lateness.takers().stream()
         // A leader of the voters without logs is kept so, or its failure would take twice as long.
         .filter(node -> placement.logsOf(node) > 0 || node.availability() != Availability.LEADING)
+        .filter(node -> logsWithGifts(node) < mostOfAnHeir())
         .min(
-            Comparator.comparingInt(
-                    (Member node) ->
-                        placement.logsOf(node) + Collections.frequency(surplus.values(), node))
+            Comparator.comparingInt(this::logsWithGifts)
                 .thenComparing(node -> !next.equals(Optional.of(node))));
+  }
+
+  private int logsWithGifts(Member node) {
+    return placement.logsOf(node) + Collections.frequency(surplus.values(), node);
+  }
+
+  /** A share if a quarter of the nodes were gone. With more, the last takers would get all logs. */
+  private int mostOfAnHeir() {
+    int nodes = placement.candidates().size();
+    return 1 + (logs.size() - 1) / Math.max(1, nodes - Math.max(1, nodes / 4));
   }
 
   /**
    * The results go first, since every window waits for them. A log that has made another node late
-   * just before is too heavy for any, so it stays, and the others make way.
+   * just before is too heavy for any, so it stays, and the others make way. An heir first goes back
+   * to the number that it has carried, or each late node would make several more.
    */
   private void cut() {
     List<String> inTurn = new ArrayList<>(owned);
@@ -196,8 +214,9 @@ public final class LogLimit {
     if (inTurn.remove(Context.RESULTS_LOG)) {
       inTurn.add(0, Context.RESULTS_LOG);
     }
+    int kept = Math.max(owned.size() / 2, owned.size() > proven ? proven : 0);
     for (String log : inTurn) {
-      if (2 * surplus.size() < owned.size()) {
+      if (owned.size() - surplus.size() > kept) {
         heirOf(log).ifPresent(taker -> surplus.put(log, taker));
       }
     }
