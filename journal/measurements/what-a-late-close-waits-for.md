@@ -21,3 +21,7 @@ Shedding early collapsed that run. Do the tails go without it, if a node that is
 
 In that run, heirs of a starved owner dropped its snapshots and replayed for 3 to 4 s. Had the owner rolled its segment over meanwhile, and do they keep the snapshots if a roll-over is allowed for?
 Twelve servers with the same load for each are enough, if a hog starves some of them just before a window's end. They need real links, since a starved machine's are slow too.
+
+## The fifth question
+
+Do forty still collapse with those fixes, through ten faults? Twelve cannot say, since a cascade needs several weak machines.
