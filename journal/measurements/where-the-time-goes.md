@@ -185,4 +185,4 @@ The judge's verdict is still a failure: the two windows after the load had ended
 - In several bad windows half of all machines closed late with two cores idle. They may wait for senders of a slow group, or for a slow sender. That is not traced either.
 - A good window is eight times the limit. Its first 0.26 s is the burst of last batches.
 
-So next: trace what a group waits for when its machine is idle, since that is now most of each bad window. Then let a starved machine shed at its first late close.
+[A later trace](what-a-late-close-waits-for.md) shows what those groups waited for.

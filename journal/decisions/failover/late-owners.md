@@ -124,10 +124,10 @@ A node whose batches wait also asks the six ready nodes with the fewest logs, wh
 | Signal | It is late if |
 |---|---|
 | Batches wait | Its last twelve probes took 125 ms on average, and three times as long as those of two other nodes. None counts for over 400 ms, so a stall or two is not enough. |
-| Parts come late | Against most of its partners, half of its parts came 400 ms after the partner's and took twice as long, and three or more of its probes were slow meanwhile. It acts once the result is out. |
+| Parts come late | Against most of its partners, half of its parts came 400 ms after the partner's and took twice as long, and three or more of its probes were slow meanwhile or it asks for longer intervals. It acts once the result is out. |
 
 A surge on one node alone is given up to 20 seconds to pass, since another machine would do no better with it.
-Otherwise a late node offers half of its logs at once, and again if it stays late. Each goes to the node with the fewest logs among those whose probes take under 30 ms.
+Otherwise a late node offers half of its logs at once, and again if it stays late. Each goes to the node with the fewest logs among those whose probes take under 30 ms, [within two limits](late-heirs.md).
 The results log goes first. A log that it has just taken from a late owner stays, so a group that is too heavy for any machine does not go round.
 The late node announces the rest as its *limit* (`LogLimit`). A node with a limit gets no logs beyond it, stands by last, relays no parts, and follows no log if it was late. A node that loses a log to a standby has a limit of none.
 
