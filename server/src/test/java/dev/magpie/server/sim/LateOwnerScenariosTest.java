@@ -337,7 +337,7 @@ class LateOwnerScenariosTest {
   }
 
   @RepeatedTest(1)
-  void anHeirThatTurnsLateGivesUpOnlyAsManyLogsAsItHasGained() {
+  void anHeirThatTurnsLateFirstGivesUpOnlyAsManyLogsAsItHasGained() {
     Simulation world = loaded(19, 5, 19);
     Host heir = world.ownerOf(Context.groupLog(0));
     int before = world.logsServedBy(heir);
@@ -351,9 +351,9 @@ class LateOwnerScenariosTest {
         .directory()
         .claim(log, world.metadata.truth().epochOf(log));
     world.await("it has one more", 1000, () -> world.logsServedBy(heir) > before);
-    stutter(world, heir, 8, 200);
-    world.scheduler.runFor(3500);
-    assertThat(world.logsServedBy(heir)).isEqualTo(before);
+    heir.groupBytesPerMs /= 3;
+    world.await("it has a limit", 4000, () -> memberOf(world, heir).mostLogs() != null);
+    assertThat(memberOf(world, heir).mostLogs()).isEqualTo(before);
   }
 
   @RepeatedTest(1)
