@@ -1,6 +1,6 @@
 # Callees that the compiler may not inline
 
-Status: in force. The launcher names 29 patterns. C2 takes a sixth less in a node's first minute, and a fifth to a third less in the next half. The lasting cost is 0 to 2%, which these runs cannot tell from nothing.
+Status: in force. The launcher names 29 patterns. C2 takes a sixth less in a node's first minute, and a fifth to a third less in the next half. The lasting cost is about 1% of a node's own threads, which is near the noise.
 
 ## The problem
 
@@ -44,17 +44,22 @@ Thousandths of a core for one node. The last three columns are from 150 s on.
 | A list of 23 | 175 | 55 | 23 | 84 | 100 | 59 |
 | Also all of our engine, failover, clock, node, senders and closing | 170 | 49 | 26 | 88 | 103 | 60 |
 | Those, and all of Netty's channels, futures, streams, Jackson's binding and ZooKeeper | 158 | 42 | 22 | 84 | 100 | 62 |
+| | | | | | | |
+| **The list as shipped,** at 12 M/s and with two cores for each node | 171 | 52 | 26 | 176 | 106 | 109 |
+| None | 210 | 78 | 27 | 170 | 105 | 107 |
+| **The list as shipped** | 181 | 49 | 21 | 173 | 109 | 108 |
+| None | 201 | 62 | 31 | 167 | 99 | 104 |
 
-A fifth run was starved by other work, and does not count.
+The list's two runs gave it to opposite nodes. Over both, the groups and the sockets took 0.4% more with it, and storage 2%. One more run was starved by other work, and does not count.
 
 Counting alone, at 12 M/s, took 35 to 36 ns an event. It took 39 with `FreqInlineSize=50`, and 37 to 38 with 70, with a depth of 4 or 6, with `InlineSmallCode=500`, with `UseAVX=2`, or without safepoints in counted loops. The JVM's own limits gave 36.
 
 ## The choice
 
 `FreqInlineSize=50` gains most in a short benchmark, and slows counting by a tenth for good. Whole packages cost 4 to 9% for good. Neither was taken.
-The list saves a node two or three CPU-seconds, once, in the minutes in which a restarted cluster has least room. **If its lasting cost is 1%, it is a loss after about twenty minutes,** of a few thousandths of a core. The earlier look declined a gain of this size.
+The list saves a node two or three CPU-seconds, once, in the minutes in which a restarted cluster has least room. **At a lasting cost of 1%, it is a loss after ten to twenty minutes,** of a few thousandths of a core. The earlier look declined a gain of this size.
 
-Four of the patterns differ slightly from those measured above. The list makes a node's command line 2.3 KB long. Java reads only 4 KB of another process's, and local clusters find their nodes so, which `LauncherTest` guards.
+Four of the shipped patterns differ slightly from those of the third run. The list makes a node's command line 2.3 KB long. Java reads only 4 KB of another process's, and local clusters find their nodes so, which `LauncherTest` guards.
 Nothing notices if a method is renamed, and then only its part of the gain is lost.
 
 Not measured: takeovers, a restart of all, JSON, OTLP and queries, and any JDK but 17. JDK 25 takes the options without a remark.
