@@ -16,7 +16,7 @@ The new build has the first four steps below, and standbys that follow from thei
 | | 2.15 | 129 | busy | 1.52 | 81 | |
 | | 1.57 | 76 | | 1.64 | 78 | |
 
-The second pairs met a busy host, so the ratios are from the others. **Following came back in the same build, and took what the steps had gained.**
+The second pairs met a busy host, so the ratios are from the others. **Following came back in the same build. By the profiles it takes about 0.15 cores, which is more than the steps gained.**
 
 The other kinds of traffic ran once each, at 3 M/s and from 40 to 60 s, **before any of the steps and without following** (09291ab3).
 
@@ -47,7 +47,7 @@ The second has four, from 50 to 240 s, after them and with following. Two of its
 | Control, the voters and the collector | 0.21 | 0.19 | 0.02 | (estimate) |
 | **All** | **2.15** | **2.06** | **0.6** | |
 
-So the floor is about a fifth of 0.5.0's CPU, and the goal of 1.4 cores is not against physics. But no method has over 2% of the samples.
+So the floor is about a fifth of 0.5.0's CPU, and the goal of 1.4 cores is not against physics. But no method of Magpie's has over 2% of the samples.
 
 - **A batch costs about 25 µs in Java,** on the port's thread and the group's. That is spread over some thirty places, nearly all of which touch an object that was last used half a second ago. The machine has no counters to prove that those are cache misses.
 - **The 13% of events whose names are spelt take 42% of the counting,** or 135 ns each. Latencies take a third.
