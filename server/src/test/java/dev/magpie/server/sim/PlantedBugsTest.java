@@ -138,8 +138,8 @@ class PlantedBugsTest {
             List.of(COUNTED_ONCE, SAVED_ONCE),
             new Edit(
                 SERVER + "group/state/Snapshot.java",
-                "write(state, term.nextIndex(), fits)",
-                "write(state, term.nextIndex() + 1, fits)")),
+                "write(state, index, fits)",
+                "write(state, index + 1, fits)")),
         new Bug(
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),
