@@ -162,3 +162,4 @@ Eight more salts of 24 small classes, and more for two tests, showed these:
 | `Takeover.anHeirReads...`, `anHeirThatHears...` and `Snapshot.withoutASnapshot...` | 14 cases | In the one traced, the four senders' random names left the failed group without a sender. Such a group waits 500 ms for new ones, and has logged little | Open, in the tests' set-up. The names are drawn first, so few changes shift them |
 | `Backlog.overdueWindowsThatFillTheMemory...` | 2 of 8 | Probably [the full memory](full-memory-stalls-backlog.md) | Open |
 | `BusyProcessors.aSenderThatHasLeft...`, `Takeover.onlyThePublishersFirstStandby...` | 1 of 8 each | Not traced | Open |
+| `CutShort.aSenderWithoutWatermarksThatSendsEveryFourWindows...` | 1 of 20 | The sender repeated its last batch 12 s later by chance. By the rule that is a fault, and marks another minute | The test was wrong. Its sender now ends when the test says so; 20 of 20 pass |

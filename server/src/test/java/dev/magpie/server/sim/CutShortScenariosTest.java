@@ -348,6 +348,9 @@ class CutShortScenariosTest {
     Source rare = new Source(world, "rare", "s", 0);
     rare.retryWithin(200);
     runUntilWindowEnd(5000);
+    // A repeat of its last batch would be a fault, and the minute would begin again.
+    long endMs = world.scheduler.nowMs() + 12 * WINDOW_MS;
+    rare.endsWhen(() -> world.scheduler.nowMs() > endMs);
     for (int turn = 0; turn < 4; turn++) {
       world.scheduler.after(
           4 * WINDOW_MS * turn + 1,
