@@ -163,3 +163,4 @@ Eight more salts of 24 small classes, and more for two tests, showed these:
 | `Backlog.overdueWindowsThatFillTheMemory...` | 2 of 8 | Probably [the full memory](full-memory-stalls-backlog.md) | Open |
 | `BusyProcessors.aSenderThatHasLeft...`, `Takeover.onlyThePublishersFirstStandby...` | 1 of 8 each | Not traced | Open |
 | `CutShort.aSenderWithoutWatermarksThatSendsEveryFourWindows...` | 1 of 20 | The sender repeated its last batch 12 s later by chance. By the rule that is a fault, and marks another minute | The test was wrong. Its sender now ends when the test says so; 20 of 20 pass |
+| `NestedSpan.eachSpanThatIsFoundByItsTrace...` | After a shift | A flood of 5,859 events was over the limit for one batch on its heaps of 32 MB, and rightly got 413 | The test was wrong. It now allows that from 5,000 events on, if none of them is saved |

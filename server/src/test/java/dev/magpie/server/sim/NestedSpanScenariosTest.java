@@ -65,7 +65,9 @@ class NestedSpanScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void eachSpanCountsOnceThroughRandomFaults(long seed) {
-    sendThroughFaults(started(seed, 1000), false);
+    Simulation world = started(seed, 1000);
+    world.addSource(500, 0);
+    sendThroughFaults(world, false);
   }
 
   /** Each row is one group here, whose heap is half full. */
@@ -82,12 +84,14 @@ class NestedSpanScenariosTest {
       world.scheduler.runFor(5);
     }
 
+    world.addSource(500, 0);
+    // The largest floods of keys need more than one batch may have of so small a heap.
+    world.sources.forEach(source -> source.mayBeTooLargeFrom(5000));
     sendThroughFaults(world, allCrashAtTheEnd);
   }
 
   private void sendThroughFaults(Simulation world, boolean allCrashAtTheEnd) {
     Scheduler dice = world.scheduler;
-    world.addSource(500, 0);
     newRequest(world);
     AtomicBoolean sending = new AtomicBoolean(true);
     Consumer<Supplier<Request>> sendOneSpan =

@@ -49,7 +49,7 @@ final class Source {
   private long tries;
   private boolean reusesNumbers;
   private boolean labelled;
-  private boolean mayBeTooLarge;
+  private int tooLargeFrom = Integer.MAX_VALUE;
   private int buffered = Integer.MAX_VALUE;
   private long shortestRetryMs = 10;
   private long longestRetryMs = 2000;
@@ -112,7 +112,12 @@ final class Source {
 
   /** From now on a batch may be refused for its size, and so withdrawn, if none of it is saved. */
   void mayBeTooLarge() {
-    mayBeTooLarge = true;
+    mayBeTooLargeFrom(0);
+  }
+
+  /** The same, but only with at least so many events. */
+  void mayBeTooLargeFrom(int events) {
+    tooLargeFrom = events;
   }
 
   /** From now on it makes no new batch while this many are unanswered. */
@@ -218,7 +223,7 @@ final class Source {
     }
     unanswered.put(nextSequence, scheduler.nowMs());
     BatchId id = new BatchId(name, session, nextSequence++);
-    if (mayBeTooLarge) {
+    if (events.size() >= tooLargeFrom) {
       model.withdrawn.add(id);
     }
     Sent batch = model.send(id, events, watermark.getAsLong());
@@ -348,7 +353,8 @@ final class Source {
       return;
     }
     long sequence = batch.id().sequence();
-    if (mayBeTooLarge && Arrays.stream(batch.windows()).allMatch(w -> w == Model.UNSAVED)) {
+    if (batch.events().size() >= tooLargeFrom
+        && Arrays.stream(batch.windows()).allMatch(w -> w == Model.UNSAVED)) {
       unanswered.remove(sequence);
       return;
     }
