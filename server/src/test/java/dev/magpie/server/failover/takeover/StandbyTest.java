@@ -43,7 +43,7 @@ class StandbyTest {
   // It is the first in line.
   private final Standby standby;
   private long nowMs;
-  private double windowProgress = 0.99;
+  private double windowProgress = 0.97;
 
   StandbyTest() {
     TreeMap<String, Member> members = new TreeMap<>();
@@ -117,8 +117,9 @@ class StandbyTest {
   @Test
   void itFollowsOnlyNearAWindowsEndAndRestsWhileAResultIsDue() {
     assertThat(
-            DoubleStream.of(0.1, 0.1, 0.59, 0.81, 0.99, 1.1, 0.1, 0.94).mapToObj(this::followsAt))
-        .containsExactly(false, false, false, true, true, false, false, true);
+            DoubleStream.of(0.1, 0.1, 0.74, 0.81, 0.97, 0.99, 1.1, 0.1, 0.94)
+                .mapToObj(this::followsAt))
+        .containsExactly(false, false, false, true, true, false, false, false, true);
   }
 
   @Test
@@ -131,7 +132,7 @@ class StandbyTest {
   private boolean isFirstAfterMovingTo(int place) {
     tick();
     standby.moveTo(place);
-    return followsAt(0.99);
+    return followsAt(0.97);
   }
 
   private boolean followsAt(double progress) {
