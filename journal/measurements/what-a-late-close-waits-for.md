@@ -51,3 +51,7 @@ The 22 results at 150 M/s took 6.8, 9.7, 10.5, 9.0, 4.0, 2.6, 3.2, 4.1, 2.8, 4.8
 - In the first four the cluster had no room. One starved node stayed 9 s late for 30 s, since nearly all prompt nodes already had nine logs.
 - In six windows in a row, one machine of the senders made nearly all 256 last batches, up to 4.35 s late. Its host took 3.6 to 5.4 of its cores.
 - Nine tenths of 269 new owners served within 0.37 s of their fence.
+
+## Does the release hold a second on forty, through ten faults, with right answers? (seed 6806)
+
+This is the same run on the release's code, with its answers replayed.
