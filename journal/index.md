@@ -26,12 +26,13 @@
 
 ## decisions/failover
 
-- [A move costs its senders little, and goes where there is room](decisions/failover/cheap-moves.md): in force. Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. Neither has run on real machines yet.
+- [A move costs its senders little, and goes where there is room](decisions/failover/cheap-moves.md): in force. Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. Heirs have a bound again.
 - [Cold starts](decisions/failover/cold-starts.md): in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes.
 - [Where the time goes after a crash of all nodes](decisions/failover/crash-of-all.md): in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog. Later: senders wait until the groups serve.
 - [What a node may do when there are a thousand](decisions/failover/crowds.md): in force. Use trees worked out from the view, and pause longer as the cluster grows.
 - [Warming up a first takeover](decisions/failover/first-takeover.md): partly overturned. Nodes still rehearse a fence. Following replaced the rehearsed replay, and the voters' leader is no longer the first heir.
 - [The first standby follows the log](decisions/failover/follow-by-default.md): overturned. The first standby followed its own copy all the time. It now holds a snapshot near a window's end.
+- [Late heirs must not start a cascade](decisions/failover/late-heirs.md): in force. An heir that turns late goes back to what it has carried, no heir takes logs without bound, and a roll-over does not spoil a snapshot.
 - [Work follows capacity](decisions/failover/late-owners.md): in force, but the choice of heirs, four rules against a cascade and the division of credit have changed. A node that finds itself late gives half of its logs away, and earns them back one window at a time.
 - [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
@@ -39,7 +40,8 @@
 - [A fence waits mostly for the voters](decisions/failover/quick-fence.md): in force. It was measured with a benchmark on one host, and not yet on a cluster.
 - [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goals of 0.6 s at 3 M events/s, 0.7 s at 12 M and 1 s at 20 M are missed in the worst fault, which is mostly the first.
 - [The slowest machine set the limit](decisions/failover/slow-machines.md): overturned. The slowest set the limit, so busy machines got a handicap. Later: A node gives logs away when it is late.
-- [A standby begins with a snapshot](decisions/failover/snapshots.md): in force. The first standby fetches a snapshot of the owner's state two to four seconds before a window's end, and replays the rest only if the owner falls silent. The heir of a planned move begins with one too.
+- [Snapshots that were not there](decisions/failover/snapshots-that-were-not-there.md): in force. Standbys borrow unused memory and follow from their snapshots. The worst fault at 12 M events/s fell from 1.9 to 2.6 s to 0.79 to 0.95. The goal of 0.7 s is missed.
+- [A standby begins with a snapshot](decisions/failover/snapshots.md): in force, but the standby now follows from its snapshot, which it fetches about two seconds before a window's end. The heir of a planned move begins with one too.
 - [When a standby replays](decisions/failover/standbys.md): overturned. The first standby now follows the log. Before that it began at 0.3 s of silence, and One detector replaced the other rules.
 - [A restarted cluster serves its groups before it takes its senders](decisions/failover/start-gate.md): in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed.
 - [Who takes over, and when](decisions/failover/takeover.md): partly overturned. A standby, after 0.6 s of silence that a witness confirms. Later: It now replays before it claims, and the clock has new rules.
@@ -102,7 +104,7 @@
 - [Keeping data across upgrades](decisions/operations/keeping-data-across-upgrades.md): partly overturned. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. Later: Only the last release runs beside a new one.
 - [Kubernetes](decisions/operations/kubernetes.md): in force. Names that are cached for 1 s. The old node left too soon, and the new one took logs while it was cold.
 - [A lean archive](decisions/operations/lean-archive.md): in force. No RocksDB, but all that its pages link to.
-- [Callees that the compiler may not inline](decisions/operations/not-inlining.md): in force. The launcher names 29 patterns. C2 takes about a sixth less in a node's first minute and a quarter to a third less in the next half, at a lasting cost too small to tell.
+- [Callees that the compiler may not inline](decisions/operations/not-inlining.md): in force. The launcher names 29 patterns. C2 takes a sixth less in a node's first minute, and a fifth to a third less in the next half. The lasting cost is about 1% of a node's own threads, which is near the noise.
 - [Only the last release runs beside this one](decisions/operations/one-release-back.md): in force. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
 - [A node's resident memory, and what an idle node does](decisions/operations/resident-memory.md): in force. G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive.
 - [When a node is safe to stop](decisions/operations/safe-to-stop.md): in force. When a fresh status shows that every holder of data has caught up.
@@ -228,8 +230,9 @@
 ## measurements
 
 - [Where a batch and an idle node spend their time](measurements/a-batch-and-an-idle-node.md): a measurement. The kernel has over half of a batch, and an idle node's cost is spread over thirty threads. No single step gains much, so most of the planned ones were not built.
+- [Heap and direct memory over an hour](measurements/an-hours-soak.md): a measurement. Direct memory was level from minute 8, and the live heap within 11% of its mean from minute 18. One run of an hour cannot rule out a slow leak.
 - [A backlog while the cores were idle](measurements/backlog-with-idle-cores.md): a measurement. The shared disk, credit's limit and the cold start.
-- [No option makes the compilers cheaper for nothing](measurements/compilers.md): a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout.
+- [No option makes the compilers cheaper for nothing](measurements/compilers.md): a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout. Later: a list of callees gains a little.
 - [What the fixes of 0.5.0 cost in speed](measurements/cost-of-the-fixes-0-5.md): a measurement. Results come about 0.02 s later, for a few percent more CPU.
 - [What the fixes cost](measurements/cost-of-the-fixes.md): a measurement. Nothing that shows on the servers, and about 9% of the senders' CPU.
 - [What the second round on cost gave](measurements/cost-results.md): a measurement. A third less server CPU, and a third fewer bytes.
@@ -251,9 +254,10 @@
 - [New seeds before the release of 0.3.0](measurements/seeds-before-the-release.md): a measurement. Five had late results: two from open bugs, and three because the check is stricter than the rules.
 - [Form 6 and standbys that follow, against 0.5.0](measurements/speed-of-form-6-and-standbys.md): a measurement. A failure costs a quarter of the time that it did. The CPU is unchanged, where it should have halved.
 - [What the cheaper parts add up to](measurements/speed-of-the-merged-code.md): a measurement. A failure at peak costs about a third of the time. No gain in CPU at the reference load, and a backlog at five times that.
-- [Snapshots and staying clients, against 0.5.0](measurements/speed-with-snapshots.md): a measurement. The CPU fell by a fifth. A failure now costs about twice what it did with standbys that followed all the time.
+- [Snapshots and staying clients, against 0.5.0](measurements/speed-with-snapshots.md): a measurement. The CPU fell by a fifth. A failure cost about twice what it did with standbys that followed all the time; that was traced and mended later.
 - [What is left of a takeover, and why a patient compiler does not cure it](measurements/takeover-and-the-compilers.md): a measurement. The timeout, the wait for senders, and a replay that lacks a processor. A low priority for the JIT gains too little.
 - [Ten machines at the target's rate for each](measurements/ten-machines.md): a measurement.
+- [Slow machines and a restart of all, on one machine](measurements/the-table-of-faults.md): a measurement. The goals for a slow machine and for a restart of all are missed. A failure at 12 M events/s is in its own entry.
 - [From a crash of all until the nodes have joined](measurements/time-to-join.md): a measurement. In cold code and the JIT, and not in waits of the voters.
 - [Where a close spends its time](measurements/tracing-the-close.md): a measurement. Half before the last seal. The fold now runs while the seal is written, and many regions on several threads.
 - [The runs behind five defaults](measurements/trade-off-runs.md): a measurement. 160 runs before version 0.2.
@@ -262,6 +266,7 @@
 - [Performance](measurements/version-0-2-on-real-machines.md): a measurement. Version 0.2 on real machines, healthy and under faults.
 - [Version 0.3 on real machines](measurements/version-0-3-on-real-machines.md): a measurement. Version 0.3 on real machines.
 - [What a late close waits for](measurements/what-a-late-close-waits-for.md): a measurement.
+- [What is left of the CPU](measurements/what-is-left-of-the-cpu.md): a measurement. The servers take 0.8 of 0.5.0's CPU at 12 M events a second and 1.0 at 3 M, where the goals were 0.5 and 0.6. The profile is flat, and six small steps gained a few percent.
 - [What the simulation's seeds reach](measurements/what-the-seeds-reach.md): a measurement. The rarest in 280 seeds of 100,000.
 - [Where the time goes on forty machines](measurements/where-the-time-goes.md): a measurement.
 
@@ -960,6 +965,7 @@
 - [The bridge could not log in with OAuth, and hid the cause](bugs/0.6/clients/bridge-cannot-use-oauth.md)
 - [The bridge set a record aside for a field that it does not read](bugs/0.6/clients/bridge-refuses-ignored-fields.md)
 - [A client that closed in trouble did not say that it had left](bugs/0.6/clients/close-omits-last-watermark.md)
+- [The Java client put off the batch that a result waited for](bugs/0.6/clients/late-watermark-put-off.md)
 - [The Node client kept whole request bodies in memory](bugs/0.6/clients/node-keeps-bodies.md)
 - [On a wrong clock, one slow greeting misdated the first seconds of events](bugs/0.6/clients/slow-greeting-misdates.md)
 - [A Python client that closes in trouble omits its last watermark](bugs/0.6/clients/troubled-close-omits-watermark.md)
@@ -1013,8 +1019,10 @@
 
 - [The torture's judge excused marks for the wrong reason](bugs/0.6/testing/fault-takes-a-marks-excuse.md)
 - [The simulation's judge called a true mark false](bugs/0.6/testing/judge-calls-a-true-mark-false.md)
+- [The windows after a measured load were marked](bugs/0.6/testing/marks-after-a-measured-load.md)
 - [Two storage tests began before all three members were in](bugs/0.6/testing/storage-tests-began-too-soon.md)
 - [The torture's judge of marks did not know a sender's own faults](bugs/0.6/testing/torture-judge-ignores-held-senders.md)
+- [A voter led before it had named the blocked port](bugs/0.6/testing/voter-led-before-it-named-the-port.md)
 
 ## bugs/0.6/voters
 
