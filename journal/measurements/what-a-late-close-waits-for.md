@@ -55,3 +55,18 @@ The 22 results at 150 M/s took 6.8, 9.7, 10.5, 9.0, 4.0, 2.6, 3.2, 4.1, 2.8, 4.8
 ## Does the release hold a second on forty, through ten faults, with right answers? (seed 6806)
 
 This is the same run on the release's code, with its answers replayed.
+
+**The answers were right, and no result came within a second.** This is 0c0eff13. Fourteen of 57 servers and 20 of 60 senders were unfit, so 40 senders made the load. [The benchmark's page](../../docs/benchmarks/scaling.md#a-rising-rate) has each result: 1.2 to 11.0 s, and 5.7 s at the median.
+All eight checks passed over 37.5 billion events, including the marks.
+
+- The hosts took 0.3 to 0.5 cores of a mean server, twice as much as in the first run. The two windows before any fault were already 4 and 6 s late. Nodes shed 95 times, and 323 logs moved.
+- At each fault, seven to eleven nodes had four groups or fewer, and the fullest had eight to ten. So the cluster had no room left, although a mean server had 1.2 to 1.7 cores idle.
+- In nine windows, one machine of the senders made the last batches of over 100 groups late. The low priority of its sums did not prevent that.
+
+The runs cannot say whether the new limits on heirs cost anything on quiet hosts, since none with them had such hosts.
+
+## What stands in the way
+
+1. A server needs about two cores, half of them for tunnels, and hosts take one or two more from several VMs at once. Placement can only move that shortage around.
+2. A node that has shed logs earns them back one for each window, and takes none meanwhile. So brief starvation leaves idle nodes beside full ones for a minute.
+3. A test of ten seconds does not find the senders' machines that will starve, and each has sources in every group.
