@@ -1,12 +1,31 @@
-# Slow machines and a restart of all, on one machine
+# The table of faults, on one machine
 
-Status: a measurement. The goals for a slow machine and for a restart of all are missed. A failure at 12 M events/s is in [its own entry](../decisions/failover/snapshots-that-were-not-there.md).
+Status: a measurement. A failure at 3 M events/s meets its goal, in one run. At 12 M, in three zones, with a slow machine and after a restart of all, the goals are missed.
 
 Every answer was checked and right. Each line is one run.
 
+## On a quiet host
+
+This is the final code of 0.6, with **one run of each case**, and none of 0.5.0 beside it. The host took 2 to 61 s of CPU from each three runs.
+Five nodes had two cores and 6,000 sources. With a slow owner they had one core, 3,000 sources and 5 M events/s, and that owner ran for a share of each 100 ms from five seconds before the first window's end.
+
+| Case | Results, s | Goal, s | |
+|---|---|---|---|
+| One node falls silent, three times, at 3 M/s | 0.51, 0.50, 0.53 | 0.6 | met |
+| The same at 12 M/s | 0.58, 0.59, 0.77 | 0.7 | missed; [three earlier runs](../decisions/failover/snapshots-that-were-not-there.md) had 0.79 to 0.95 at worst |
+| The same at 3 M/s, in three zones | 1.63, 1.19, 1.33 | 1.5 | missed |
+| A slow owner, share 0.1 | 0.74, 0.42, 0.52 | 1.5, then 1 | met |
+| Share 0.35 | **2.28**, 0.61, 0.46 | 1.5, then 1 | missed; it shed 1.4 s after the end |
+| Share 0.7 | 0.59, 0.67, 0.55 | 1.5, then 1 | met |
+| Share 0.35, in three zones | 0.99, 0.45, 0.37 | 1.5 | met |
+| Twenty one-core nodes at 6 M/s from 12,000 sources, three at half speed | 1.12, **2.12**, 2.11 | 1 | missed, and **8.0% of one window was redated**, where 0.1% is allowed |
+| All are killed, and started five seconds later as a window ends, at 3 M/s | **12.75**, 3.06, 0.46 | 8 | missed |
+
+Nothing else was redated. The twenty nodes' run was not traced; its load had only twelve cores. A failure at 20 M/s, one of the voters' leader, and a failure of the publisher apart from the first fault were not measured.
+
 ## On a busy host
 
-Other work filled the same processors, so these show where the time goes, and little more.
+These had earlier code. Other work filled the same processors, so these show where the time goes, and little more.
 
 | Five nodes | Results, s | Redated |
 |---|---|--:|

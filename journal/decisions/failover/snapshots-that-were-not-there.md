@@ -53,6 +53,8 @@ None of these was timed by itself on real nodes. Each has a test in simulated ti
 
 A standing question on a second link would remove that timer altogether. It doubles the connections, and was not built.
 
+With all three, and with standbys that keep their state when the owner rolls a segment over, [one run](../../measurements/the-table-of-faults.md) gave 0.58, 0.59 and 0.77 s.
+
 ## The hedge
 
 Where a claim came after the publisher had asked a standby for the late part, that standby's reply overwrote the pause which follows a takeover. The *next* standbys then replayed whole windows, 200 to 500 ms after the claim.
