@@ -1,6 +1,6 @@
 # Heap and direct memory over an hour
 
-Status: a measurement. Direct memory was level from minute 8, and the live heap within 11% of its mean from minute 18. One run of an hour cannot rule out a slow leak.
+Status: a measurement. On the two nodes that ran throughout, direct memory was level from minute 8, and the live heap within 11% of its mean from minute 18. One run of an hour cannot rule out a slow leak.
 
 ## The method
 

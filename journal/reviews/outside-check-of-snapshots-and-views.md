@@ -78,3 +78,5 @@ The first try of the upgrade also had two scrapes of `/metrics` whose answer was
 - Labels of known events through the Java client, and views after their events have expired.
 
 Run `MAGPIE_PREVIOUS=... audit/drills.py --at-once 1 labels labels-at-speed labels-in-an-upgrade` on a quiet machine. An interrupted drill keeps no record.
+
+[A later check](outside-check-of-release-0-6.md#drills) ran all three to a verdict.
