@@ -230,7 +230,7 @@
 ## measurements
 
 - [Where a batch and an idle node spend their time](measurements/a-batch-and-an-idle-node.md): a measurement. The kernel has over half of a batch, and an idle node's cost is spread over thirty threads. No single step gains much, so most of the planned ones were not built.
-- [Heap and direct memory over an hour](measurements/an-hours-soak.md): a measurement. Direct memory was level from minute 8, and the live heap within 11% of its mean from minute 18. One run of an hour cannot rule out a slow leak.
+- [Heap and direct memory over an hour](measurements/an-hours-soak.md): a measurement. On the two nodes that ran throughout, direct memory was level from minute 8, and the live heap within 11% of its mean from minute 18. One run of an hour cannot rule out a slow leak.
 - [A backlog while the cores were idle](measurements/backlog-with-idle-cores.md): a measurement. The shared disk, credit's limit and the cold start.
 - [No option makes the compilers cheaper for nothing](measurements/compilers.md): a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout. Later: a list of callees gains a little.
 - [What the fixes of 0.5.0 cost in speed](measurements/cost-of-the-fixes-0-5.md): a measurement. Results come about 0.02 s later, for a few percent more CPU.
@@ -257,10 +257,11 @@
 - [Snapshots and staying clients, against 0.5.0](measurements/speed-with-snapshots.md): a measurement. The CPU fell by a fifth. A failure cost about twice what it did with standbys that followed all the time; that was traced and mended later.
 - [What is left of a takeover, and why a patient compiler does not cure it](measurements/takeover-and-the-compilers.md): a measurement. The timeout, the wait for senders, and a replay that lacks a processor. A low priority for the JIT gains too little.
 - [Ten machines at the target's rate for each](measurements/ten-machines.md): a measurement.
-- [Slow machines and a restart of all, on one machine](measurements/the-table-of-faults.md): a measurement. The goals for a slow machine and for a restart of all are missed. A failure at 12 M events/s is in its own entry.
+- [The table of faults, on one machine](measurements/the-table-of-faults.md): a measurement. A failure at 3 M events/s meets its goal, in one run. At 12 M, in three zones, with a slow machine and after a restart of all, the goals are missed.
 - [From a crash of all until the nodes have joined](measurements/time-to-join.md): a measurement. In cold code and the JIT, and not in waits of the voters.
 - [Where a close spends its time](measurements/tracing-the-close.md): a measurement. Half before the last seal. The fold now runs while the seal is written, and many regions on several threads.
 - [The runs behind five defaults](measurements/trade-off-runs.md): a measurement. 160 runs before version 0.2.
+- [Twenty nodes on one host, and a thousand machines on paper](measurements/twenty-nodes-and-a-thousand.md): a measurement of an older build, and an estimate.
 - [Late results that nobody has traced](measurements/untraced-delays.md): a measurement. Late results on full processors that nobody has explained.
 - [The baseline: v0.1.0](measurements/version-0-1.md): a measurement. Version 0.1 took 4.8 server cores for the reference load. Later runs are held against it.
 - [Performance](measurements/version-0-2-on-real-machines.md): a measurement. Version 0.2 on real machines, healthy and under faults.
@@ -279,6 +280,7 @@
 - [An outside check of form 6](reviews/outside-check-of-form-6.md): a review. Five runs with 7.5 million events, under kills, pauses and an upgrade, showed no lost or doubled event, no false bound, and no name in another token's list.
 - [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An outside check of the promises of 0.6](reviews/outside-check-of-promises-0-6.md): a review. Four runs with 31 faults and 8.4 million events showed no lost or doubled event, no false bound and no changed result, and deliberate changes of 0.6 explain every complaint of the checker.
+- [The outside check of release 0.6.0](reviews/outside-check-of-release-0-6.md): a review. No run lost or doubled a saved event, or broke a bound. One wrong report was found and fixed, one load that 0.5.0 took is now refused, and a day's breakdown just misses its goal.
 - [An outside check of snapshots and views](reviews/outside-check-of-snapshots-and-views.md): a review, and only half done. No event was lost and no count was wrong in the two runs that ended. One short window could go unmarked, which is fixed. Two drills have no verdict.
 - [An outside test of labels](reviews/outside-test-of-labels.md): a review. Someone who built none of it worked from the guide. Both goals were met, no bound or verdict was false, and two faults were fixed.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.

@@ -40,3 +40,16 @@ In the first run it shed only after 17 s, presumably since a node whose processo
 **The restart.** A node had joined after 5.3 s, and the last group served after 7.0. The clients came from 7.7 s on, and the groups closed from 11.6 s on, each waiting for its senders' backlog.
 During the outage and the start, 6,000 clients made over 200,000 attempts to connect. Nearly 5,000 moves followed their first. So this is [as it was](../decisions/failover/start-gate.md), and nothing was changed.
 A client that asked for its owner before it sent a backlog would spare the forwarding. That was not built.
+
+## The release beside 0.5.0
+
+One node fails at every third window's end, at 12 M/s, on d6dd45d6 and 0.5.0 in turn. Every answer was right, and nothing was redated. The processors waited 63 s for the host in the first run, and about a second in the others.
+
+| Build | The eight results, s | Receipts at p99, ms |
+|---|---|--:|
+| 0.5.0 | 3.89, 0.41, 0.55, 1.94, 0.33, 0.28, 2.50, 0.86 | 1,471 |
+| 0.6.0 | 0.68, 0.26, 0.23, 0.48, 0.22, 0.22, 0.82, 0.35 | 163 |
+| 0.5.0 | 2.27, 0.27, 0.23, 1.13, 0.29, 0.53, 1.63, 0.38 | 567 |
+| 0.6.0 | 0.69, 0.29, 0.28, 0.71, 0.29, 0.24, 0.68, 0.36 | 140 |
+| 0.5.0 | 1.93, 0.40, 0.30, 1.40, 0.29, 0.24, 1.95, 0.50 | 516 |
+| 0.6.0 | 0.61, 0.24, 0.24, 0.57, 0.25, 0.24, 0.85, 0.33 | 158 |
