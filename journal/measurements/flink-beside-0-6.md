@@ -29,3 +29,16 @@ Round by round, Magpie's servers took 0.46, 0.36 and 0.79 of the best variant's,
 "Right" is `is_right` in the harness. Which of its conditions the peer failed twice was not recorded; Flink drops late events, which would do it.
 
 Magpie stored 7.3 bytes an event here, against about 5 at 12 million a second. Batches are a quarter as large at this rate, and the figure includes the first seconds without a list. Neither cause was checked.
+
+## With faults (d6dd45d6)
+
+`scripts/peer run --rounds 1 --warmup 40 --duration 50 --faults kill,pause magpie batches-shared-nofsync`, three times, on a quiet host. The first and fourth windows have the faults. Every batch was acknowledged, no claim broke, and no result was missing or rewritten.
+
+| Seed | Variant | Results, ms | Absent from their window | Redated |
+|---|---|---|--:|--:|
+| 174465550 | magpie | 497, 167, 136, 489, 167, 145 | 0 | 0 |
+| | batches-shared-nofsync | 2,222, 582, 577, 3,929, 579, 564 | 34,057 | 0 |
+| 360301371 | magpie | 504, 162, 149, 596, 144, 142 | 0 | 0 |
+| | batches-shared-nofsync | 3,943, 596, 609, 4,079, 568, 575 | 126,543 | 0 |
+| 65546458 | magpie | 525, 172, 144, 540, 154, 176 | 0 | 0 |
+| | batches-shared-nofsync | 2,121, 579, 566, 4,019, 568, 566 | 41,856 | 0 |
