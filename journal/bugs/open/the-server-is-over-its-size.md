@@ -1,8 +1,8 @@
 # The server is over its size
 
-Status: open. It has about 4,200 lines more than 0.5.0's 83,888, and the aim is none more.
+Status: open. It has about 4,400 lines more than 0.5.0's 83,888, and the aim is none more.
 
-The last count was 88,100 lines: 83,724 in the module `server`, and 4,376 in `contracts`.
+The last count was 88,260 lines: 83,883 in the module `server`, and 4,377 in `contracts`.
 Views, breakdowns, objectives and findings of labels took about 3,400 lines of the server, against an estimate of 1,450. Snapshots took 520.
 A second search for mechanisms to delete found 89 lines, after [the first](../../decisions/code/paying-for-lines.md) had found 191. A third found 18.
 
