@@ -21,7 +21,6 @@
     <module>client</module>
     <module>clients/java</module>
     <module>lab/disk</module>
-    <module>contracts</module>
     <module>server</module>
     <module>lab</module>
     <module>lab/experiments</module>
@@ -61,11 +60,6 @@
       <dependency>
         <groupId>dev.magpie</groupId>
         <artifactId>magpie-client</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.magpie</groupId>
-        <artifactId>magpie-contracts</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

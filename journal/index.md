@@ -226,6 +226,7 @@
 - [Knowing a retried OpenTelemetry export](superseded/otlp-retries.md): superseded. By 80 bits of its hash, for six minutes. Overturned: each span is known by itself.
 - [Dropping a span only on proof](superseded/pairing-by-proof.md): superseded. Only if ids and times both say so. Any other counts, with a doubt that the bounds allow for. Overturns the pairing by time. Each span is now judged alone.
 - [Sharing a group's sessions](superseded/session-quota.md): superseded. Not under one name: a source may hold a tenth of what is free. Later: Now a third, in bytes, and tokens have shares too.
+- [The server is over its size](superseded/the-server-is-over-its-size.md): superseded. The limit was withdrawn, and `contracts` is part of `server` again. The server had 88,260 lines then.
 
 ## measurements
 
@@ -1079,7 +1080,6 @@
 - [A node with a small heap refuses ranges that others answer](bugs/open/small-node-refuses-heavy-range.md)
 - [An exporter's stragglers hold windows for some seconds after a fault](bugs/open/stragglers-hold-windows-after-faults.md)
 - [A node that stood still again and again held a window for as long as that went on](bugs/open/stutter-holds-window.md)
-- [The server is over its size](bugs/open/the-server-is-over-its-size.md)
 - [The time went back after the voters were suspended](bugs/open/time-leaps-back.md)
 - [One token's holder could stop or displace another's](bugs/open/token-displaces-others.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bugs/open/unknown-region-holds-up-client.md)

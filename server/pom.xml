@@ -29,10 +29,6 @@
     </dependency>
     <dependency>
       <groupId>dev.magpie</groupId>
-      <artifactId>magpie-contracts</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.magpie</groupId>
       <artifactId>magpie-lab-disk</artifactId>
       <scope>test</scope>
     </dependency>

@@ -28,7 +28,7 @@ Every changed or deleted test up to f7126fc2 was read; for the last commits, onl
 
 | Test | Change | Verdict |
 |---|---|---|
-| `ServerLayoutTest` | Two packages left the module that it counts. The comparison of like with like is expected to fail. | Eased, and it says so. [The goal is missed](../bugs/open/the-server-is-over-its-size.md). |
+| `ServerLayoutTest` | Two packages left the module that it counts. The comparison of like with like is expected to fail. | Eased, and it says so. [The goal is missed](../superseded/the-server-is-over-its-size.md). |
 | `TakeoverScenariosTest.anHeirReadsOnly...` | An heir may read 4 s of entries, and not 1 s. | Looser, with the design. Its limit on time stays. |
 | `LateOwnerScenariosTest.amongFortyNodesAMove...` (new) | After it had failed, the heir's storage turns slow only 300 ms after the claim. | The first form, a recovery of 3.7 s, has no test now. |
 | `MetadataTest`, `FinalizationTest`, two cases of `FormerVotersTest` | They left two machines, for one or for three. | They write while the other machine is away, which now waits by design. Those cases are no longer run on two machines. |

@@ -60,7 +60,7 @@ Labels needed about 1,500 more lines of room. A second reader followed all calls
 
 ## A third search
 
-With views and snapshots, the server was [over its size](../../bugs/open/the-server-is-over-its-size.md). This search scanned the class files and the sources, and read the two archives, `history.views` and the routes of ranges.
+With views and snapshots, the server was [over its size](../../superseded/the-server-is-over-its-size.md). This search scanned the class files and the sources, and read the two archives, `history.views` and the routes of ranges.
 It changed nothing in the voters, storage, the clock, closing or failover. It deleted 18 lines: the listeners of `Views`, which nobody added, and a constructor that one test called.
 
 | Guess | What was found |

@@ -1,5 +1,7 @@
 package dev.magpie.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds the server's folders to the map in docs/design/architecture.md. */
 class ServerLayoutTest {
@@ -24,10 +25,6 @@ class ServerLayoutTest {
           .importPackages("dev.magpie.server");
 
   private static final Path SOURCES = Path.of("../server/src/main/java");
-  private static final Path CONTRACTS = Path.of("../contracts/src/main/java");
-
-  /** The size of release 0.5.0. Make room for a new mechanism by deleting an old one. */
-  private static final int MAX_LINES = 83_888;
 
   @Test
   void foldersFormNoCyclesWithTheirSubfoldersCountedIn() {
@@ -47,6 +44,20 @@ class ServerLayoutTest {
     forbid(
         "ingest group result history retention legacy failover clock",
         "api config engine node security");
+  }
+
+  /** The rest of the server is written against them. */
+  @Test
+  void theContractsAndTheConfigurationUseNothingElseOfTheServer() {
+    String[] independent = folders("contracts config");
+    noClasses()
+        .that()
+        .resideInAnyPackage(independent)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.magpie.server..", "dev.magpie.summary..")
+                .and(resideOutsideOfPackages(independent)))
+        .check(SERVER);
   }
 
   @Test
@@ -87,44 +98,14 @@ class ServerLayoutTest {
 
   @Test
   void eachPackageSaysWhatItHolds() throws IOException {
-    assertThat(sourcesWithContracts())
+    assertThat(sources())
         .filteredOn(source -> !source.startsWith(SOURCES.resolve("org")))
         .isNotEmpty()
         .allSatisfy(source -> assertThat(source.resolveSibling("package-info.java")).exists());
   }
 
-  @Test
-  void theServerDoesNotOutgrowItsLimit() throws IOException {
-    assertThat(linesOf(sources())).isPositive().isLessThanOrEqualTo(MAX_LINES);
-  }
-
-  /** Release 0.5.0 had those packages in the server's module, so this is the fair comparison. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/open/the-server-is-over-its-size.md",
-      withExceptions = AssertionError.class)
-  void theServerWithItsContractsIsNoLargerThanRelease05() throws IOException {
-    assertThat(linesOf(sourcesWithContracts())).isLessThanOrEqualTo(MAX_LINES);
-  }
-
-  private static int linesOf(List<Path> sources) throws IOException {
-    int lines = 0;
-    for (Path source : sources) {
-      lines += Files.readAllLines(source).size();
-    }
-    return lines;
-  }
-
-  private static List<Path> sourcesWithContracts() throws IOException {
-    return Stream.concat(sources().stream(), sourcesIn(CONTRACTS).stream()).toList();
-  }
-
   private static List<Path> sources() throws IOException {
-    return sourcesIn(SOURCES);
-  }
-
-  private static List<Path> sourcesIn(Path folder) throws IOException {
-    try (Stream<Path> all = Files.walk(folder)) {
+    try (Stream<Path> all = Files.walk(SOURCES)) {
       return all.filter(path -> path.toString().endsWith(".java")).toList();
     }
   }

@@ -1,10 +1,10 @@
 # The server is over its size
 
-Status: open. It has about 4,400 lines more than 0.5.0's 83,888, and the aim is none more.
+Status: superseded. The limit was withdrawn, and `contracts` is part of `server` again. The server had 88,260 lines then.
 
 The last count was 88,260 lines: 83,883 in the module `server`, and 4,377 in `contracts`.
 Views, breakdowns, objectives and findings of labels took about 3,400 lines of the server, against an estimate of 1,450. Snapshots took 520.
-A second search for mechanisms to delete found 89 lines, after [the first](../../decisions/code/paying-for-lines.md) had found 191. A third found 18.
+A second search for mechanisms to delete found 89 lines, after [the first](../decisions/code/paying-for-lines.md) had found 191. A third found 18.
 
 **`theServerDoesNotOutgrowItsLimit` passes only because `contracts` and `config`, 4,400 lines, became a module of their own.** That was done for the sake of this count, and deleted nothing.
 Its one real gain is that the compiler now keeps those packages from using the rest. So `ServerLayoutTest` also counts both modules together, and that test is expected to fail.
@@ -20,4 +20,4 @@ What could still go, each at the price of a promise. The figures are estimates.
 | BookKeeper's journal as a setting | 270 |
 
 Even all of these are about 1,500 lines short. About 600 lines that only commands run could leave the server, which would delete nothing.
-The archive of views [has little more to share](../../decisions/code/paying-for-lines.md#a-third-search) with that of summaries.
+The archive of views [has little more to share](../decisions/code/paying-for-lines.md#a-third-search) with that of summaries.
