@@ -16,5 +16,44 @@ public final class Version {
    */
   public static final Release RELEASE = new Release(NUMBER, PREVIOUS_FORMAT, FORMAT);
 
+  // Each gate has the fixed number of the format that brought its feature. Never compare with the
+  // two constants above: they move, and stored logs would then replay by other rules.
+
+  /** What a group's log entry of an earlier format is read as. */
+  public static final int OLDEST_ENTRY_FORMAT = 10;
+
+  /** Batches in form 6, and the lists of names that they are encoded against. */
+  public static final int LISTS_SINCE = 11;
+
+  /** Labels, views and objectives. */
+  public static final int LABELS_SINCE = 11;
+
+  /** A summary says which windows its late events belong to. */
+  public static final int LATE_EVENTS_SINCE = 11;
+
+  /** A log entry states when the senders will have caught up with all outages. */
+  public static final int CATCH_UP_SINCE = 11;
+
+  /** A group's roster has its senders' backlogs and unused numbers. */
+  public static final int SENDER_DETAILS_SINCE = 11;
+
+  /** A standby may load a snapshot of its group. */
+  public static final int SNAPSHOTS_SINCE = 11;
+
+  /** A group remembers the sessions that may have a spool for longer. */
+  public static final int SPOOLS_SINCE = 11;
+
+  /** Windows wait for exporters of spans. */
+  public static final int SPAN_GRACE_SINCE = 11;
+
+  /** A node may state how many logs it can own. */
+  public static final int LOG_LIMITS_SINCE = 11;
+
+  /** A restore may mark windows, and bring summaries of another shape. */
+  public static final int RESTORED_MARKS_SINCE = 11;
+
+  /** Nodes send the reports that adding voters to a single one waits for. */
+  public static final int VOTER_REPORTS_SINCE = 11;
+
   private Version() {}
 }

@@ -174,7 +174,7 @@ public record Context(
     long decidedBelowMs = view.guidance().spanAttributes().decidedBelowMs();
     if (decidedBelowMs == 0
         || decidedBelowMs + EXPORTERS_AWAITED_MS <= timeMs()
-        || format() < Version.FORMAT) {
+        || format() < Version.SPAN_GRACE_SINCE) {
       return 0;
     }
     long spanGraceMs = SharedSettings.longest(view, SharedSettings::spanGraceMs, 0);

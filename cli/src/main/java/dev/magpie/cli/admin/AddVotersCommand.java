@@ -36,7 +36,7 @@ public final class AddVotersCommand implements Callable<Integer> {
           config.dataDir() + " has not run in a cluster of this release yet; start it first");
     }
     // Only one voter can become three, and that waits for reports which 0.5 does not send.
-    if (format < Version.FORMAT && config.voters().size() == 3) {
+    if (format < Version.VOTER_REPORTS_SINCE && config.voters().size() == 3) {
       throw new IllegalArgumentException(
           "the upgrade is not finalized; run magpie upgrade --finalize before you add voters to a single one");
     }

@@ -141,7 +141,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public boolean takesCodedForm() {
-    return peers.format() > Version.PREVIOUS_FORMAT;
+    return peers.format() >= Version.LISTS_SINCE;
   }
 
   @Override

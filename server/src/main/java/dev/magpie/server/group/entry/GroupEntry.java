@@ -56,7 +56,7 @@ public record GroupEntry(
       SourcesBehind behind,
       List<byte[]> items) {
     this(
-        Version.FORMAT,
+        Version.CATCH_UP_SINCE,
         kind,
         open,
         reached,
@@ -101,12 +101,12 @@ public record GroupEntry(
   public byte[] toBytes() {
     List<byte[]> stored = kind == Kind.BATCHES ? items : items.stream().map(Packing::pack).toList();
     ByteSink out = new ByteSink(128);
-    out.unsigned(format > Version.PREVIOUS_FORMAT ? VERSION : PREVIOUS_VERSION)
+    out.unsigned(format >= Version.CATCH_UP_SINCE ? VERSION : PREVIOUS_VERSION)
         .unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     out.signed(timeMs);
-    if (format > Version.PREVIOUS_FORMAT) {
+    if (format >= Version.CATCH_UP_SINCE) {
       out.unsigned(catchUpMs);
     }
     behind.writeTo(out);
@@ -153,7 +153,7 @@ public record GroupEntry(
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());
     return new GroupEntry(
-        version == VERSION ? Version.FORMAT : Version.PREVIOUS_FORMAT,
+        version == VERSION ? Version.CATCH_UP_SINCE : Version.OLDEST_ENTRY_FORMAT,
         kind,
         open,
         in.signed(),

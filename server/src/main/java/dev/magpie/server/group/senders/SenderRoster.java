@@ -283,7 +283,7 @@ public final class SenderRoster {
   }
 
   void writeTo(Checkpoint checkpoint, int format) {
-    if (format < Version.FORMAT) {
+    if (format < Version.SENDER_DETAILS_SINCE) {
       Format10Roster.write(entries, checkpoint, layout);
       return;
     }

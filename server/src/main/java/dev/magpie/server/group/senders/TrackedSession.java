@@ -59,7 +59,7 @@ public final class TrackedSession extends Session {
     writeHistoryTo(out);
     int leaves = leaving ? LEAVING : 0;
     if (progress != null) {
-      boolean inDetail = format >= Version.FORMAT && progress.hasDetails();
+      boolean inDetail = format >= Version.SENDER_DETAILS_SINCE && progress.hasDetails();
       out.unsigned((inDetail ? TRACKED_IN_DETAIL : TRACKED) | leaves);
       progress.writeTo(out, this, layout);
       if (inDetail) {

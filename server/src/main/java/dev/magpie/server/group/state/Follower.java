@@ -93,7 +93,7 @@ public final class Follower {
     // Until a publisher is heard, only the log has the limits for slow events.
     if (latest > askedAfter
         && latest >= context.firstWindow()
-        && context.format() > Version.PREVIOUS_FORMAT
+        && context.format() >= Version.SNAPSHOTS_SINCE
         && last.isDone()) {
       askedAfter = latest;
       followed = null;

@@ -83,7 +83,7 @@ public final class GroupState {
   private SourcesBehind lastSeal = SourcesBehind.NONE;
   private long firstOfLastSeal;
   private SavedBatches saved;
-  private int format = Version.PREVIOUS_FORMAT;
+  private int format = Version.OLDEST_ENTRY_FORMAT;
   private long oldestOpen;
   private long reached;
   private long checkpoint;
@@ -167,7 +167,7 @@ public final class GroupState {
     saved = nothingSaved();
     parts.forEach(saved::load);
     schedule.noteCheckpoint(parts, stamp);
-    mayLackRoster = format < Version.FORMAT && senders().roster().isEmpty();
+    mayLackRoster = format < Version.SENDER_DETAILS_SINCE && senders().roster().isEmpty();
   }
 
   /** Entries were given up just before this one. A sender's clock may be a little fast. */
@@ -190,7 +190,7 @@ public final class GroupState {
 
   /** Whether a {@link Snapshot} can be had, and takes less than a replay. */
   boolean isWorthASnapshot() {
-    return format > Version.PREVIOUS_FORMAT && schedule.isOutweighed(saved);
+    return format >= Version.SNAPSHOTS_SINCE && schedule.isOutweighed(saved);
   }
 
   /** What a {@link Snapshot} has beside the sessions, the lists and the recorders. */
@@ -302,7 +302,7 @@ public final class GroupState {
    * When the senders will have caught up with all outages, as far as the log's format states it.
    */
   public OptionalLong caughtUpMs() {
-    return format < Version.FORMAT ? OptionalLong.empty() : OptionalLong.of(caughtUpMs);
+    return format < Version.CATCH_UP_SINCE ? OptionalLong.empty() : OptionalLong.of(caughtUpMs);
   }
 
   /** From now on each entry states that time as its owner gives it, for the entry's own time. */
@@ -350,12 +350,12 @@ public final class GroupState {
 
   /** Whether {@link #changeLists} may be given these. */
   public boolean canLog(LiveLists next) {
-    return format > Version.PREVIOUS_FORMAT && next.fitAnEntry();
+    return format >= Version.LISTS_SINCE && next.fitAnEntry();
   }
 
   /** The entry that makes these the live lists, and so retires all others. */
   public GroupEntry changeLists(LiveLists next) {
-    checkState(format > Version.PREVIOUS_FORMAT, "a log of the previous format has no lists");
+    checkState(format >= Version.LISTS_SINCE, "a log of the previous format has no lists");
     lists = next;
     return newEntry(GroupEntry.Kind.LISTS, openWindows(), SourcesBehind.NONE, next.toItems());
   }
@@ -401,8 +401,7 @@ public final class GroupState {
     Map<String, Integer> regions = new LinkedHashMap<>();
     NewLimits limits = limitsToState(batches, open, planned, regions);
     // The log's format changes only at a seal. But labels come only once every node can read them.
-    boolean coded =
-        format > Version.PREVIOUS_FORMAT || batches.stream().anyMatch(Batch::isDescribed);
+    boolean coded = format >= Version.LISTS_SINCE || batches.stream().anyMatch(Batch::isDescribed);
     List<byte[]> items =
         coded
             ? BatchItems.of(batches, lists, regions.keySet(), logged)
@@ -529,7 +528,7 @@ public final class GroupState {
 
   private void ageSessions(long sealedMs) {
     long dueMs = context.layout().endOf(firstOfLastSeal) + context.graceMs();
-    if (format > Version.PREVIOUS_FORMAT) {
+    if (format >= Version.SPOOLS_SINCE) {
       sessions().awaitSpools();
     }
     saved.age(oldestOpen, sealedMs > dueMs + LATE_SEAL_MS);

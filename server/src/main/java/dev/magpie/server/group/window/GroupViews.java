@@ -43,7 +43,7 @@ public final class GroupViews {
   }
 
   public void add(GroupEntry entry, List<LoggedBatch> batches) {
-    if (entry.format() <= Version.PREVIOUS_FORMAT) {
+    if (entry.format() < Version.LABELS_SINCE) {
       forgetThrough(entry.reached());
     }
     for (long w = Math.max(wholeFrom, entry.open().oldest()); w <= entry.reached(); w++) {

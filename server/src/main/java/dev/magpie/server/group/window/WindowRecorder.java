@@ -232,7 +232,7 @@ public final class WindowRecorder {
 
   /** Leaves out the events that count in another window, and notes those that are redated. */
   private void placeByTime(BatchView batch, GroupEntry entry) {
-    boolean recordsLateEvents = entry.format() > Version.PREVIOUS_FORMAT;
+    boolean recordsLateEvents = entry.format() >= Version.LATE_EVENTS_SINCE;
     long[] timesMs = batch.events.timesMs();
     // Neighbours are mostly of one window, which spares a division.
     long own = window;

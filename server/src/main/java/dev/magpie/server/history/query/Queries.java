@@ -120,7 +120,7 @@ public final class Queries {
       @Nullable List<String> by,
       BiFunction<QueryRun.Covered, Scanned, T> toAnswer) {
     WindowRuns.checkStart(from, context.layout());
-    if (context.format() < Version.FORMAT && (by != null || !filter.where().isEmpty())) {
+    if (context.format() < Version.LABELS_SINCE && (by != null || !filter.where().isEmpty())) {
       // A node of 0.5 would heed neither.
       throw Refusal.conflict("breakdowns and where need magpie upgrade --finalize first");
     }

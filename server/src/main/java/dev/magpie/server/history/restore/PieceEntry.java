@@ -98,7 +98,7 @@ record PieceEntry(boolean results, long from, long windows, byte[] bytes) {
     SummaryWithViews piece = SummaryWithViews.fromBytes(bytes);
     RangeSummary summary = piece.summary();
     if ((summary.recordsLateEvents() || piece.views() != null)
-        && context.format() < Version.FORMAT) {
+        && context.format() < Version.LATE_EVENTS_SINCE) {
       throw Refusal.conflict(
           "this backup is of a later format; run magpie upgrade --finalize first");
     }

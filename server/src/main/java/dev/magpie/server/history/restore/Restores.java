@@ -76,7 +76,7 @@ public final class Restores {
       }
       if (run.kind() != Kind.RESULTS
           && !own.equals(plan.shape())
-          && context.format() < Version.FORMAT) {
+          && context.format() < Version.RESTORED_MARKS_SINCE) {
         throw Refusal.conflict(
             "the backup's summaries (%s) differ from this cluster's (%s); run magpie upgrade --finalize first"
                 .formatted(plan.shape(), own));
@@ -86,7 +86,7 @@ public final class Restores {
       }
       before = run;
     }
-    if (!plan.cutShort().isEmpty() && context.format() < Version.FORMAT) {
+    if (!plan.cutShort().isEmpty() && context.format() < Version.RESTORED_MARKS_SINCE) {
       throw Refusal.conflict(
           "the old cluster counted events after this one began, which only a finalized cluster can record; run magpie upgrade --finalize first");
     }

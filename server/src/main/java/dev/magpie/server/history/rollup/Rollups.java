@@ -164,7 +164,7 @@ public final class Rollups {
   /** For an answer that takes its counts from elsewhere. The merchant may be empty. */
   public CompletableFuture<RangeFacts.Stepped> facts(
       long from, long to, Step leastStep, String merchant) {
-    if (context.format() < Version.FORMAT) {
+    if (context.format() < Version.LABELS_SINCE) {
       throw Refusal.conflict("breakdowns and where need magpie upgrade --finalize first");
     }
     return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0))
@@ -193,7 +193,7 @@ public final class Rollups {
    *     until the upgrade is finalized, since a node of 0.5 would not heed that
    */
   public CompletableFuture<RedatedWindows> findRedated(long from, long to, boolean findsAll) {
-    if (context.format() < Version.FORMAT) {
+    if (context.format() < Version.LATE_EVENTS_SINCE) {
       if (findsAll) {
         throw Refusal.invalid("dated", "can be event only after magpie upgrade --finalize");
       }

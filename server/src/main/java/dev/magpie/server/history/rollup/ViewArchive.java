@@ -127,7 +127,7 @@ public final class ViewArchive {
   /** For a backup, which must not keep a gap that is about to be filled. */
   CompletableFuture<StoredSummary> addTo(StoredSummary answer) {
     byte[] summary = answer.summary();
-    if (summary == null || context.format() < Version.FORMAT) {
+    if (summary == null || context.format() < Version.LABELS_SINCE) {
       return completedFuture(answer);
     }
     WindowRuns span = spans.apply(answer.from(), answer.to());
@@ -144,7 +144,7 @@ public final class ViewArchive {
 
   /** Fails unless all windows below this one are stored in time. */
   private CompletableFuture<Stored> awaitStored(long below) {
-    if (context.format() < Version.FORMAT) {
+    if (context.format() < Version.LABELS_SINCE) {
       return completedFuture(new Stored(below, Map.of()));
     }
     return Retry.within(

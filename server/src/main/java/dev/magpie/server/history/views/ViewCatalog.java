@@ -122,7 +122,7 @@ public final class ViewCatalog {
    * that one counts the same events, its first window stays.
    */
   public CompletableFuture<List<Defined>> put(ViewDefinition wanted) {
-    if (context.format() < Version.FORMAT) {
+    if (context.format() < Version.LABELS_SINCE) {
       throw Refusal.conflict("views and objectives need magpie upgrade --finalize first");
     }
     List<View> views = Defined.of(wanted).views;

@@ -82,7 +82,7 @@ public final class Views {
   }
 
   private void watchForDefinitions() {
-    if (feed.viewsFrom() == ResultFeed.NO_VIEWS && context.format() >= Version.FORMAT) {
+    if (feed.viewsFrom() == ResultFeed.NO_VIEWS && context.format() >= Version.LABELS_SINCE) {
       catalog.cached().thenRun(this::wantDefinedViews);
     }
   }

@@ -500,7 +500,7 @@ public final class Publisher {
   private CompletableFuture<Prepared> assessAndStore(
       WindowResult result, Contribution best, WindowPart root) {
     RangeSummary summary = SummaryWriter.summaryOf(best, root.counts());
-    if (context.format() > Version.PREVIOUS_FORMAT) {
+    if (context.format() >= Version.LATE_EVENTS_SINCE) {
       summary =
           summary.withLateEvents(
               root.late()
