@@ -1,7 +1,5 @@
 package dev.magpie.protocol;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
@@ -51,25 +49,21 @@ public record Slo(
 
   /** Reads the body of a request. */
   public static Slo parse(byte[] json) {
-    String form =
-        "the body must be a JSON object with under_us, target and period_ms, and perhaps where and"
-            + " merchants";
-    Slo objective;
-    try {
-      objective =
-          Json.MAPPER
-              .readerFor(Slo.class)
-              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .readValue(json);
-    } catch (IOException bad) {
-      throw bad.getCause() instanceof Refusal refusal
-          ? refusal
-          : new Refusal(Refusal.INVALID, null, form);
-    }
-    if (objective == null) {
-      throw new Refusal(Refusal.INVALID, null, form);
-    }
-    return objective;
+    JsonFields body =
+        JsonFields.read(json, "where", "merchants", "under_us", "target", "period_ms");
+    return of(body.textsByKey("where"), body.texts("merchants"), body);
+  }
+
+  /** The goal has the three numbers. */
+  static Slo of(Map<String, List<String>> where, List<String> merchants, JsonFields goal) {
+    Map<String, Set<String>> sets = new TreeMap<>();
+    where.forEach((key, values) -> sets.put(key, new TreeSet<>(values)));
+    return new Slo(
+        sets,
+        new TreeSet<>(merchants),
+        goal.wholeNumber("under_us"),
+        goal.number("target"),
+        goal.wholeNumber("period_ms"));
   }
 
   /**

@@ -70,6 +70,35 @@ public record ViewDefinition(
     merchants = textsOf("merchants", requireNonNullElse(merchants, List.of()));
   }
 
+  /**
+   * Reads the body of a request. An objective follows the rules of {@link Slo}, unless it is being
+   * restored: a cluster has then taken it before.
+   */
+  public static ViewDefinition parse(byte[] json) {
+    JsonFields body =
+        JsonFields.read(json, "name", "by", "where", "merchants", "objective", "from_window");
+    List<String> by = body.texts("by");
+    Map<String, List<String>> where = body.textsByKey("where");
+    List<String> merchants = body.texts("merchants");
+    long from = body.has("from_window") ? body.wholeNumber("from_window") : 0;
+    if (!body.has("objective")) {
+      return new ViewDefinition(body.text("name"), by, where, merchants, null, from);
+    }
+    JsonFields goal = body.fields("objective", "under_us", "target", "period_ms");
+    if (from > 0) {
+      Objective restored =
+          new Objective(
+              goal.wholeNumber("under_us"),
+              goal.number("target").doubleValue(),
+              goal.wholeNumber("period_ms"));
+      return new ViewDefinition(body.text("name"), by, where, merchants, restored, from);
+    }
+    if (!by.isEmpty()) {
+      throw Refusal.invalid("by", "must be empty for an objective");
+    }
+    return Slo.of(where, merchants, goal).toDefinition(body.text("name"), from);
+  }
+
   private static List<String> textsOf(String field, List<String> texts) {
     if (texts.stream().anyMatch(text -> text == null)) {
       throw Refusal.invalid(field, "must not contain null");

@@ -1,5 +1,7 @@
 package dev.magpie.cli.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
@@ -162,9 +164,17 @@ public final class ReplayCommand implements Callable<Integer> {
     drain(text, out);
   }
 
+  /** The text ends with a whole line. */
   private static void drain(ByteSink text, OutputStream out) {
     try {
-      out.write(text.array(), 0, text.size());
+      if (Terminal.OUT.isWatched()) {
+        // Only JSON comes this way to a terminal.
+        out.write(
+            TextTable.printableJson(new String(text.array(), 0, text.size(), UTF_8))
+                .getBytes(UTF_8));
+      } else {
+        out.write(text.array(), 0, text.size());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -58,11 +58,12 @@ class TerminalIT {
       rig.save(
           rig.node(1),
           new BatchId("api", "s", 0),
-          List.of(new Event(System.currentTimeMillis(), "\033[31mred", "eu", 1)));
+          List.of(new Event(System.currentTimeMillis(), "\033[31mred", "eu\u009b\u202e", 1)));
       long last = rig.now() + 1;
       rig.awaitPublished(last);
       String replay = "replay --from " + sent + " --to " + last + url;
       assertThat(onTerminal("magpie " + replay)).contains(",?[31mred,").doesNotContain(ESCAPE);
+      assertThat(onTerminal("magpie " + replay + " --json")).contains("eu\\u009b\\u202e");
       assertThat(Cli.ok((Object[]) (replay + " --spreadsheet").split(" ")).out())
           .contains(",'\033[31mred,");
 

@@ -37,7 +37,7 @@ final class RestoreRoutes {
                 .thenApply(Response::json));
   }
 
-  static <T> T parse(Request request, Class<T> type) {
+  private static <T> T parse(Request request, Class<T> type) {
     try {
       T value = Json.MAPPER.readValue(request.content(), type);
       if (value == null) {

@@ -24,7 +24,7 @@ record ViewRoutes(Backend backend, Executor workers) {
         "PUT",
         "/v1/views/*",
         (request, name) ->
-            supplyAsync(() -> RestoreRoutes.parse(request, ViewDefinition.class), workers)
+            supplyAsync(() -> ViewDefinition.parse(request.content()), workers)
                 .thenCompose(wanted -> put(name, wanted)));
     router.admin(
         "DELETE",
