@@ -73,6 +73,7 @@ public record Rollup(
     public static final String NOT_STORED = "not_stored";
     public static final String LOST = "lost";
     public static final String NOT_PUBLISHED = "not_published";
+    public static final String NOT_FOLDED = "not_folded";
 
     public boolean whole() {
       return !reason.equals(SHARDS);

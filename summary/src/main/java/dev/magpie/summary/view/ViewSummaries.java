@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -24,8 +25,14 @@ public final class ViewSummaries {
   private static final Envelope ENVELOPE = new Envelope('B', 1);
 
   private final List<ViewSummary> views;
+  private final Map<View, Long> unfoldedFrom;
 
   ViewSummaries(List<ViewSummary> views) {
+    this(views, Map.of());
+  }
+
+  private ViewSummaries(List<ViewSummary> views, Map<View, Long> unfoldedFrom) {
+    this.unfoldedFrom = Map.copyOf(unfoldedFrom);
     this.views = views.stream().sorted(Comparator.comparingLong(ViewSummary::id)).toList();
   }
 
@@ -98,6 +105,19 @@ public final class ViewSummaries {
             .stream()
             .map(ViewSummary::merge)
             .toList());
+  }
+
+  /**
+   * For a reader: the same, with each of these views' first window that is not folded yet. That is
+   * no part of the bytes, or of anything that is made from this.
+   */
+  public ViewSummaries awaiting(Map<View, Long> firstUnfolded) {
+    return new ViewSummaries(views, firstUnfolded);
+  }
+
+  /** The view's gaps from this window on are not lasting. {@link Long#MAX_VALUE} if none is. */
+  public long unfoldedFrom(View view) {
+    return unfoldedFrom.getOrDefault(view, Long.MAX_VALUE);
   }
 
   /** Without the other views, which spares a reader their merging. */

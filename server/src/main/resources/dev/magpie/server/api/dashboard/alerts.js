@@ -13,6 +13,7 @@ const ABSENCES = {
   not_stored: "no summary was stored",
   lost: "lost with disks that were given up, or since a backup",
   not_published: "not published yet",
+  not_folded: "not folded yet",
   before_first: "before the cluster's first window",
 };
 
