@@ -28,13 +28,14 @@ public final class Refusal extends RuntimeException {
   private final int savedEvents;
   private final transient @Nullable PartialReceipt partialReceipt;
   private final transient Set<String> barredRegions;
+  private final @Nullable Gone gone;
 
   public Refusal(int status, @Nullable String field, String detail) {
     this(status, field, detail, Reason.of(status));
   }
 
   public Refusal(int status, @Nullable String field, String detail, Reason reason) {
-    this(status, field, detail, reason, 0, null, Set.of());
+    this(status, field, detail, reason, 0, null, Set.of(), null);
   }
 
   private Refusal(
@@ -44,7 +45,8 @@ public final class Refusal extends RuntimeException {
       Reason reason,
       int savedEvents,
       @Nullable PartialReceipt partialReceipt,
-      Set<String> barredRegions) {
+      Set<String> barredRegions,
+      @Nullable Gone gone) {
     // Refusals come by the thousand under overload, when a stack trace is least affordable.
     super(detail, null, false, false);
     this.status = status;
@@ -53,6 +55,7 @@ public final class Refusal extends RuntimeException {
     this.savedEvents = savedEvents;
     this.partialReceipt = partialReceipt;
     this.barredRegions = barredRegions;
+    this.gone = gone;
   }
 
   public static Refusal invalid(String field, String fault) {
@@ -72,6 +75,16 @@ public final class Refusal extends RuntimeException {
         "the batch's list of names is retired; encode it again, under a new sequence number");
   }
 
+  /** A window's result or events will not be given again. */
+  public static Refusal gone(Gone why, String detail) {
+    return new Refusal(EXPIRED, null, detail, Reason.of(EXPIRED), 0, null, Set.of(), why);
+  }
+
+  /** Null for any other refusal, and for a 410 that is not a node's own. */
+  public @Nullable Gone gone() {
+    return gone;
+  }
+
   public static Refusal overloaded(String detail) {
     return new Refusal(OVERLOADED, null, detail);
   }
@@ -82,23 +95,24 @@ public final class Refusal extends RuntimeException {
 
   /** The same refusal, to be counted under a reason that says more than its status. */
   public Refusal because(Reason closer) {
-    return new Refusal(status, field, detail(), closer, savedEvents, partialReceipt, barredRegions);
+    return new Refusal(
+        status, field, detail(), closer, savedEvents, partialReceipt, barredRegions, gone);
   }
 
   /** The same refusal, for a batch of spans of which this many are saved all the same. */
   public Refusal exceptFor(int saved) {
-    return new Refusal(status, field, detail(), reason, saved, partialReceipt, barredRegions);
+    return new Refusal(status, field, detail(), reason, saved, partialReceipt, barredRegions, gone);
   }
 
   /** The same refusal, for a stamped batch that is saved in part and otherwise withdrawn. */
   public Refusal with(PartialReceipt receipt) {
-    return new Refusal(status, field, detail(), reason, savedEvents, receipt, barredRegions);
+    return new Refusal(status, field, detail(), reason, savedEvents, receipt, barredRegions, gone);
   }
 
   /** The same refusal, for a batch with these regions, each of which would be refused alone too. */
   public Refusal barring(Collection<String> regions) {
     Set<String> barred = Collections.unmodifiableSet(new LinkedHashSet<>(regions));
-    return new Refusal(status, field, detail(), reason, savedEvents, partialReceipt, barred);
+    return new Refusal(status, field, detail(), reason, savedEvents, partialReceipt, barred, gone);
   }
 
   /** See {@link #barring}. */

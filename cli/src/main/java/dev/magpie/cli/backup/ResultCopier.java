@@ -8,6 +8,7 @@ import com.google.common.collect.TreeRangeSet;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore;
@@ -152,12 +153,13 @@ final class ResultCopier {
     }
   }
 
+  /** The releases that state no reason are fixed, and so are their words. */
   private static boolean isLost(Refusal refusal) {
-    return refusal.status() == Refusal.EXPIRED && !refusal.detail().contains("has expired");
+    return refusal.gone() == Gone.LOST
+        || (refusal.gone() == Gone.UNSTATED && !refusal.detail().contains("has expired"));
   }
 
   private static boolean isBeforeOldest(Refusal refusal) {
-    return refusal.status() == Refusal.NOT_FOUND
-        || (refusal.status() == Refusal.EXPIRED && !isLost(refusal));
+    return refusal.status() == Refusal.NOT_FOUND || (refusal.gone() != null && !isLost(refusal));
   }
 }

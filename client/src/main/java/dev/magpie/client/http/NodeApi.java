@@ -9,6 +9,7 @@ import dev.magpie.protocol.BreakdownQuestion;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.LabelColumns;
@@ -51,6 +52,7 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   private static final int CONNECT_MS = 2_000;
   private static final int LONG_SILENCE_MS = 30_000;
   private static final Map<String, String> JSON_BODY = Map.of("Content-Type", "application/json");
+  private static final String PROBLEM = "application/problem+json";
 
   /** With these a proxy says that it got no answer, so the node may have acted or not. */
   private static final Set<Integer> PROXY_FAILURES = Set.of(408, 500, 502, 504);
@@ -286,6 +288,12 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
         return new Refusal(status, null, "HTTP " + status + " " + new String(body, UTF_8).strip());
       }
       JsonNode problem = Json.MAPPER.readTree(body);
+      if (status == Refusal.EXPIRED
+          && !problem.has("field")
+          && PROBLEM.equals(connection.getContentType())) {
+        return Refusal.gone(
+            Gone.ofCode(problem.path("gone").asText()), problem.path("detail").asText());
+      }
       String advice =
           status == Refusal.UNAUTHORIZED ? "; give one with --token-file or MAGPIE_TOKEN" : "";
       List<String> barred =

@@ -3,6 +3,7 @@ package dev.magpie.server.api.http;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -52,6 +53,10 @@ public final class Problems {
     problem.put("status", refusal.status()).put("detail", refusal.detail());
     if (refusal.field() != null) {
       problem.put("field", refusal.field());
+    }
+    Gone gone = refusal.gone();
+    if (gone != null) {
+      problem.put("gone", gone.code());
     }
     if (!refusal.barredRegions().isEmpty()) {
       listBarredRegions(refusal, problem.putArray("barred_regions"));

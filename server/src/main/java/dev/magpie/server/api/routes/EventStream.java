@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
@@ -69,7 +70,7 @@ final class EventStream implements StreamedBody {
   private CompletableFuture<List<byte[]>> send(Published known) {
     if (next < known.first()) {
       if (sentAny) {
-        throw new Refusal(Refusal.EXPIRED, null, "window " + next + " has expired");
+        throw Refusal.gone(Gone.EXPIRED, "window " + next + " has expired");
       }
       next = known.first();
     }

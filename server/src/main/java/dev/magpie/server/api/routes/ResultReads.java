@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Changes;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowName;
@@ -116,10 +117,8 @@ final class ResultReads {
   private static Refusal beforeOldest(long window, long first, Published published) {
     return window < first
         ? notFound("window " + window + " lies before this cluster's first, " + first)
-        : new Refusal(
-            Refusal.EXPIRED,
-            null,
-            "window " + window + " has expired; the oldest is " + published.first());
+        : Refusal.gone(
+            Gone.EXPIRED, "window " + window + " has expired; the oldest is " + published.first());
   }
 
   CompletableFuture<Response> range(Request request) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.contracts.log;
 
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
@@ -32,13 +33,11 @@ public final class LostEntries extends RuntimeException {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  /** To try again would not help, so a reader is told that what it wants has expired. */
+  /** To try again would not help, so a reader is told that what it wants is gone. */
   public static <T> CompletableFuture<T> refuseIfLost(
       CompletableFuture<T> read, Function<LostEntries, String> detail) {
     return orIfLost(
-        read,
-        lost ->
-            CompletableFuture.failedFuture(new Refusal(Refusal.EXPIRED, null, detail.apply(lost))));
+        read, lost -> CompletableFuture.failedFuture(Refusal.gone(Gone.LOST, detail.apply(lost))));
   }
 
   /** All entries from this one up to {@link #end} are lost. The one before it may be too. */

@@ -1,6 +1,7 @@
 package dev.magpie.server.group.entry;
 
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
@@ -101,10 +102,8 @@ public final class GroupLog {
                         start -> {
                           // Trimming always keeps one entry from before the windows that it spares.
                           if (first > 0 && start <= first) {
-                            throw new Refusal(
-                                Refusal.EXPIRED,
-                                null,
-                                "the events of window " + window + " have expired");
+                            throw Refusal.gone(
+                                Gone.EXPIRED, "the events of window " + window + " have expired");
                           }
                           return start;
                         }));

@@ -2,6 +2,7 @@ package dev.magpie.server.history.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
@@ -304,7 +305,6 @@ public final class RestoredPast {
   }
 
   private static Refusal lost(long window, String why) {
-    return new Refusal(
-        Refusal.EXPIRED, null, why + ", so the result of window " + window + " is lost");
+    return Refusal.gone(Gone.LOST, why + ", so the result of window " + window + " is lost");
   }
 }

@@ -119,7 +119,7 @@ public final class ViewCatalog {
 
   /**
    * Defines it from {@link ViewDefinition#fromWindow} on, in the place of any with its name. If
-   * that one counts the same events, its first window stays.
+   * that one counts the same events, the earlier first window stays.
    */
   public CompletableFuture<List<Defined>> put(ViewDefinition wanted) {
     if (context.format() < Version.LABELS_SINCE) {
@@ -131,7 +131,10 @@ public final class ViewCatalog {
           long from = wanted.fromWindow();
           for (ViewDefinition old : List.copyOf(all)) {
             if (old.hasName(wanted.name(), wanted.objective() != null)) {
-              from = Defined.of(old).views.get(0).equals(views.get(0)) ? old.fromWindow() : from;
+              from =
+                  Defined.of(old).views.get(0).equals(views.get(0))
+                      ? Math.min(from, old.fromWindow())
+                      : from;
               all.remove(old);
             }
           }

@@ -1,5 +1,6 @@
 package dev.magpie.server.result.publish;
 
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
@@ -254,7 +255,7 @@ public final class ResultFeed {
       throw new Refusal(Refusal.NOT_FOUND, null, "window " + from + " is not published");
     }
     if (from < oldestKept()) {
-      throw new Refusal(Refusal.EXPIRED, null, "the result of window " + from + " has expired");
+      throw Refusal.gone(Gone.EXPIRED, "the result of window " + from + " has expired");
     }
     return stored.read(from, to);
   }
