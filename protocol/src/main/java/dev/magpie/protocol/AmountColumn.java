@@ -1,6 +1,6 @@
 package dev.magpie.protocol;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,8 @@ import java.util.Map;
 final class AmountColumn {
   private final byte[] bytes;
   private final int size;
-  private final List<String> units;
+  private final int unitCount;
+  private final int unitsAt;
   private final int placesAt;
   private final RiceColumn values;
 
@@ -26,16 +27,16 @@ final class AmountColumn {
   AmountColumn(ByteSource in, int size) {
     this.bytes = in.array();
     this.size = size;
-    List<String> names = new ArrayList<>();
-    for (int left = in.atMost(size); left > 0; left--) {
-      names.add(in.nameOrEmpty("unit"));
+    unitCount = in.atMost(size);
+    unitsAt = in.position();
+    for (int i = 0; i < unitCount; i++) {
+      in.skipNameOrEmpty("unit");
     }
-    units = List.copyOf(names);
-    placesAt = in.take(Bits.bytesOf(size, Bits.widthOf(units.size())));
+    placesAt = in.take(Bits.bytesOf(size, Bits.widthOf(unitCount)));
     int count = 0;
     for (int i = 0; i < size; i++) {
       int place = placeOf(i);
-      if (place > units.size()) {
+      if (place > unitCount) {
         throw ByteSource.malformed("an event's unit is not listed");
       }
       count += Integer.signum(place);
@@ -71,13 +72,16 @@ final class AmountColumn {
   }
 
   private int placeOf(int event) {
-    int width = Bits.widthOf(units.size());
+    int width = Bits.widthOf(unitCount);
     int bit = event * width;
     return (int) (Words.get(bytes, placesAt + (bit >>> 3)) >>> (bit & 7) & Bits.maskOf(width));
   }
 
-  List<String> units() {
-    return units;
+  List<String> readUnits() {
+    ByteSource in = new ByteSource(bytes, unitsAt);
+    String[] units = new String[unitCount];
+    Arrays.setAll(units, next -> in.text());
+    return List.of(units);
   }
 
   /** Gives each event its amount and its unit's index, or else 0 and -1. */

@@ -25,6 +25,9 @@ sealed interface BatchBody permits PlainBody, CodedBody {
 
   int flaggedCount();
 
+  /** Whether no event has any of the {@link EventFlags} that only spans have. */
+  boolean flagsOnlyFailures();
+
   /** At most what the events take as rows. */
   int rowBytes();
 

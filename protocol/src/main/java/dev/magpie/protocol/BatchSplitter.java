@@ -38,7 +38,7 @@ public final class BatchSplitter {
   /** The function gives each event's piece, from 0 and below {@code pieces}. */
   public BatchSplitter(Batch batch, int pieces, ToIntFunction<Batch.Cursor> pieceOf) {
     this.batch = batch;
-    out = new ByteSink(256 + 2 * batch.bytes().length / pieces);
+    out = new ByteSink(256 + Math.min(Batch.MAX_BYTES, 2 * batch.bytes().length) / pieces);
     new Preamble(batch.id(), batch.settledBelow()).writeTo(out, NameList.NO_ID);
     headBytes = out.size();
     regionNames = batch.regions().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);

@@ -152,7 +152,12 @@ public final class ByteSink {
 
   /** What {@link #sized} writes for so many bytes. */
   public static int sizedLength(int length) {
-    return (Bits.widthOf(length | 1) + 6) / 7 + length;
+    return lengthOf(length) + length;
+  }
+
+  /** What {@link #unsigned} writes. */
+  static int lengthOf(long value) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
   }
 
   /** The bytes, without a copy if they fill the array. Nothing may be written afterwards. */

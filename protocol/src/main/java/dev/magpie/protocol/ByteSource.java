@@ -125,19 +125,25 @@ public final class ByteSource {
 
   /** Text that must follow the rule for {@link Names}. */
   public String name(String field) {
+    int from = skipName(field);
+    return new String(bytes, from, position - from, UTF_8);
+  }
+
+  /** Checks and passes over such text, and returns where it began. */
+  int skipName(String field) {
     int length = count();
     if (!Names.isValid(bytes, position, length)) {
       throw Refusal.invalid(field, Names.RULE);
     }
-    return new String(bytes, skip(length), length, UTF_8);
+    return skip(length);
   }
 
-  String nameOrEmpty(String field) {
+  void skipNameOrEmpty(String field) {
     if (hasMore() && bytes[position] == 0) {
       position++;
-      return "";
+    } else {
+      skipName(field);
     }
-    return name(field);
   }
 
   public byte[] sized() {

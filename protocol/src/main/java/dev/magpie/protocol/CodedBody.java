@@ -92,6 +92,11 @@ final class CodedBody implements BatchBody {
   }
 
   @Override
+  public boolean flagsOnlyFailures() {
+    return events.flagged.allAre(EventFlags.FAILED);
+  }
+
+  @Override
   public int rowBytes() {
     int longest = events.listId() == NameList.NO_ID ? events.names.mostBytes() : Names.MAX_BYTES;
     return (longest + MAX_ROW_OVERHEAD) * size();

@@ -61,10 +61,10 @@ public final class CodedEvents {
   final NumberColumn merchants;
   final SpeltNames names;
   final NumberColumn tuples;
-  final List<Labels> ownTuples;
+  private final int tuplesAt;
   final @Nullable AmountColumn amounts;
 
-  private CodedEvents(byte[] bytes, int from, int to, boolean isReplayed) {
+  private CodedEvents(byte[] bytes, int from, int to) {
     this.bytes = bytes;
     this.from = from;
     this.to = to;
@@ -94,7 +94,10 @@ public final class CodedEvents {
     merchants = any ? new NumberColumn(in, size) : NumberColumn.EMPTY;
     names = new SpeltNames(in, merchants.ownCount());
     tuples = hasLabels() ? new NumberColumn(in, size) : NumberColumn.EMPTY;
-    ownTuples = readTuples(in, tuples.ownCount(), isReplayed);
+    tuplesAt = in.position();
+    for (int left = tuples.ownCount(); left > 0; left--) {
+      Labels.check(in);
+    }
     amounts = hasAmounts() ? new AmountColumn(in, size) : null;
     if (in.hasMore()) {
       throw ByteSource.malformed("bytes follow the last column");
@@ -147,12 +150,7 @@ public final class CodedEvents {
    * the bytes, which must not change afterwards.
    */
   public static CodedEvents parse(byte[] bytes, int from, int to) {
-    return parse(bytes, from, to, false);
-  }
-
-  /** The batches of a replay share their {@link SeenTuples}. */
-  static CodedEvents parse(byte[] bytes, int from, int to, boolean isReplayed) {
-    return new CodedEvents(bytes, from, to, isReplayed);
+    return new CodedEvents(bytes, from, to);
   }
 
   /**
@@ -182,15 +180,8 @@ public final class CodedEvents {
     return spelt == null ? List.of() : List.copyOf(spelt);
   }
 
-  private static List<Labels> readTuples(ByteSource in, int count, boolean isReplayed) {
-    if (count == 0) {
-      return List.of();
-    }
-    Labels[] own = new Labels[count];
-    for (int i = 0; i < count; i++) {
-      own[i] = isReplayed ? SeenTuples.read(in) : Labels.read(in);
-    }
-    return List.of(own);
+  List<Labels> readTuples() {
+    return tuples.ownCount() == 0 ? List.of() : new OwnTuples(bytes, tuplesAt, tuples);
   }
 
   /** Throws a {@link Refusal} unless this is the events' list, and has all that they name. */
@@ -304,14 +295,7 @@ public final class CodedEvents {
 
   /** An upper bound on what this holds on the heap beside its bytes and its spelt regions. */
   public int heapBytes() {
-    int heap = 512 + Integer.BYTES * regionRanks.length;
-    for (Labels tuple : ownTuples) {
-      heap += tuple.isEmpty() ? Integer.BYTES : tuple.heapBytes();
-    }
-    for (String unit : amounts == null ? List.<String>of() : amounts.units()) {
-      heap += 52 + 2 * unit.length();
-    }
-    return heap;
+    return 512 + Integer.BYTES * regionRanks.length;
   }
 
   /** The length of what {@link #writeTo} writes. An event can take as little as 6 bits of it. */

@@ -59,11 +59,15 @@ public final class DecodedEvents {
   private int[] flags = NO_INTS;
   private int[] tuples = NO_INTS;
   private int[] units = NO_INTS;
+  private @Nullable List<Labels> ownTuples;
+  private @Nullable List<String> unitNames;
 
   /** Turns to these events, and returns itself. */
   public DecodedEvents load(CodedEvents next) {
     events = next;
     numbers = null;
+    ownTuples = null;
+    unitNames = null;
     decoded = 0;
     size = next.size();
     ownCount = next.ownCount();
@@ -326,8 +330,12 @@ public final class DecodedEvents {
     return tuples;
   }
 
+  /** A view of the batch's bytes, which copies a tuple out when it is asked for. */
   public List<Labels> ownTuples() {
-    return events.ownTuples;
+    if (ownTuples == null) {
+      ownTuples = events.readTuples();
+    }
+    return ownTuples;
   }
 
   public Labels labelsOf(int event, NameList list) {
@@ -358,7 +366,10 @@ public final class DecodedEvents {
   }
 
   public List<String> unitNames() {
-    return events.amounts == null ? List.of() : events.amounts.units();
+    if (unitNames == null) {
+      unitNames = events.amounts == null ? List.of() : events.amounts.readUnits();
+    }
+    return unitNames;
   }
 
   public @Nullable Amount amountOf(int event) {

@@ -1,5 +1,7 @@
 package dev.magpie.protocol;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
@@ -7,13 +9,15 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All labels of an event: a tuple of keys and values, in the order of the keys. Immutable.
+ * All labels of an event: a tuple of keys and values, in the order of the keys. Immutable. It is
+ * held as it is encoded, since its strings would take up to 26 times as much.
  *
  * <pre>
  * tuple = count (key value)*
@@ -22,25 +26,40 @@ import org.jspecify.annotations.Nullable;
 public final class Labels implements Comparable<Labels> {
   public static final int MAX_COUNT = 8;
   public static final int MAX_KEY_BYTES = 32;
-  public static final Labels NONE = new Labels(new String[0]);
+  private static final Hasher64 HASH = Hashing.komihash5_0();
+  public static final Labels NONE = new Labels(new byte[1]);
 
   private static final String FIELD = "labels";
   static final String KEY_FORM = "[a-z][a-z0-9_]{0,31}";
 
-  // Keys and values in turn.
-  private final String[] texts;
+  // Each length is in its shortest form, so equal tuples have equal bytes.
+  private final byte[] bytes;
   private final int hash;
-  private final int encodedBytes;
 
-  private Labels(String[] texts) {
-    this.texts = texts;
-    this.hash = Arrays.hashCode(texts);
-    int bytes = 1;
-    for (String text : texts) {
-      int length = Names.bytesOf(text);
-      bytes += length + (length < 128 ? 1 : 2);
+  private Labels(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = HASH.hashBytesToInt(bytes);
+  }
+
+  /** The first so many texts are keys and values in turn. */
+  private static Labels of(String[] texts, int count) {
+    if (count == 0) {
+      return NONE;
     }
-    this.encodedBytes = bytes;
+    ByteSink out = new ByteSink(16 * count + 16).unsigned(count / 2);
+    for (int i = 0; i < count; i++) {
+      out.text(texts[i]);
+    }
+    return new Labels(out.finish());
+  }
+
+  /** Keys and values in turn, in an array with room for all labels. */
+  private static String[] textsIn(ByteSource in) {
+    String[] texts = new String[2 * MAX_COUNT];
+    for (int i = 0, count = 2 * (int) in.unsigned(); i < count; i++) {
+      texts[i] = in.text();
+    }
+    return texts;
   }
 
   /** Throws a {@link Refusal} if a key or a value is bad, or if they are too many. */
@@ -63,8 +82,8 @@ public final class Labels implements Comparable<Labels> {
     if (others.isEmpty()) {
       return this;
     }
-    String[] joined = Arrays.copyOf(texts, 2 * MAX_COUNT);
-    int end = texts.length;
+    String[] joined = textsIn(new ByteSource(bytes));
+    int end = 2 * size();
     List<Map.Entry<String, ?>> added = new ArrayList<>(others.entrySet());
     added.sort(
         (one, other) -> String.valueOf(one.getKey()).compareTo(String.valueOf(other.getKey())));
@@ -94,7 +113,7 @@ public final class Labels implements Comparable<Labels> {
         }
       }
     }
-    return end == 0 ? NONE : new Labels(Arrays.copyOf(joined, end));
+    return of(joined, end);
   }
 
   public static Refusal tooMany(String key) {
@@ -109,62 +128,105 @@ public final class Labels implements Comparable<Labels> {
   }
 
   static Labels read(ByteSource in) {
-    String[] texts = new String[2 * in.atMost(MAX_COUNT)];
-    for (int at = 0; at < texts.length; at += 2) {
-      texts[at] = checkKey(in.name(FIELD));
-      texts[at + 1] = in.name(FIELD);
-      if (at > 0 && texts[at - 2].compareTo(texts[at]) >= 0) {
+    int from = in.position();
+    check(in);
+    return readChecked(new ByteSource(in.array(), from));
+  }
+
+  /** Passes over a tuple, or throws a {@link Refusal}. It takes no memory. */
+  static void check(ByteSource in) {
+    byte[] text = in.array();
+    for (int left = in.atMost(MAX_COUNT), last = 0, lastEnd = 0; left > 0; left--) {
+      int key = in.skipName(FIELD);
+      int keyEnd = in.position();
+      boolean valid = keyEnd - key <= MAX_KEY_BYTES;
+      for (int at = key; at < keyEnd; at++) {
+        valid &= isOfKey(text[at], at - key);
+      }
+      if (!valid) {
+        throw Refusal.invalid(FIELD, "must have keys of the form " + KEY_FORM);
+      }
+      in.skipName(FIELD);
+      if (Arrays.compare(text, last, lastEnd, text, key, keyEnd) >= 0) {
         throw Refusal.invalid(FIELD, "must be in the order of their keys, with each key once");
       }
+      last = key;
+      lastEnd = keyEnd;
     }
-    return texts.length == 0 ? NONE : new Labels(texts);
+  }
+
+  /** Passes over a tuple that was checked, and returns its length with the shortest numbers. */
+  static int skip(ByteSource in) {
+    int shortest = 1;
+    for (long texts = 2 * in.unsigned(); texts > 0; texts--) {
+      int length = in.count();
+      in.skip(length);
+      shortest += ByteSink.sizedLength(length);
+    }
+    return shortest;
+  }
+
+  static Labels readChecked(ByteSource in) {
+    int from = in.position();
+    if (skip(in) == in.position() - from) {
+      return new Labels(Arrays.copyOfRange(in.array(), from, in.position()));
+    }
+    int count = (int) new ByteSource(in.array(), from).unsigned();
+    return of(textsIn(new ByteSource(in.array(), from)), 2 * count);
   }
 
   void writeTo(ByteSink out) {
-    out.unsigned(size());
-    for (String text : texts) {
-      out.text(text);
-    }
+    out.raw(bytes, 0, bytes.length);
   }
 
   public static boolean isKey(String key) {
     boolean valid = !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
     for (int i = 0; valid && i < key.length(); i++) {
-      char next = key.charAt(i);
-      valid =
-          (next >= 'a' && next <= 'z') || (i > 0 && ((next >= '0' && next <= '9') || next == '_'));
+      valid = isOfKey(key.charAt(i), i);
     }
     return valid;
   }
 
-  private static String checkKey(String key) {
-    if (!isKey(key)) {
-      throw Refusal.invalid(FIELD, "must have keys of the form " + KEY_FORM);
-    }
-    return key;
+  private static boolean isOfKey(int next, int place) {
+    return (next >= 'a' && next <= 'z')
+        || (place > 0 && ((next >= '0' && next <= '9') || next == '_'));
   }
 
   public int size() {
-    return texts.length / 2;
+    return bytes[0];
   }
 
   public boolean isEmpty() {
-    return texts.length == 0;
+    return size() == 0;
   }
 
   public String key(int index) {
-    return texts[2 * index];
+    return textAt(2 * index);
   }
 
   public String value(int index) {
-    return texts[2 * index + 1];
+    return textAt(2 * index + 1);
+  }
+
+  private String textAt(int place) {
+    ByteSource in = new ByteSource(bytes, 1);
+    for (int left = Objects.checkIndex(place, 2 * size()); left > 0; left--) {
+      in.skip(in.count());
+    }
+    return in.text();
   }
 
   /** Null if it has no such key. */
   public @Nullable String get(String key) {
-    for (int at = 0; at < texts.length; at += 2) {
-      if (texts[at].equals(key)) {
-        return texts[at + 1];
+    for (ByteSource in = new ByteSource(bytes, 1); in.hasMore(); in.skip(in.count())) {
+      int length = in.count();
+      int at = in.skip(length);
+      boolean same = length == key.length();
+      for (int i = 0; same && i < length; i++) {
+        same = bytes[at + i] == key.charAt(i);
+      }
+      if (same) {
+        return in.text();
       }
     }
     return null;
@@ -172,38 +234,34 @@ public final class Labels implements Comparable<Labels> {
 
   /** What the tuple takes where it is spelt out. */
   public int encodedBytes() {
-    return encodedBytes;
+    return bytes.length;
   }
 
   @JsonValue
   public SortedMap<String, String> asMap() {
     SortedMap<String, String> map = new TreeMap<>();
-    for (int i = 0; i < size(); i++) {
-      map.put(key(i), value(i));
+    for (ByteSource in = new ByteSource(bytes, 1); in.hasMore(); ) {
+      map.put(in.text(), in.text());
     }
     return Collections.unmodifiableSortedMap(map);
   }
 
   /** An upper bound. */
   public int heapBytes() {
-    int bytes = 48;
-    for (String text : texts) {
-      bytes += 52 + 2 * text.length();
-    }
-    return bytes;
+    return 56 + bytes.length;
   }
 
   /** With an order, a hash table stays quick even if a sender makes the hashes equal. */
   @Override
   public int compareTo(Labels other) {
-    return Arrays.compare(texts, other.texts);
+    return Arrays.compare(bytes, other.bytes);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Labels labels
         && hash == labels.hash
-        && Arrays.equals(texts, labels.texts);
+        && Arrays.equals(bytes, labels.bytes);
   }
 
   @Override

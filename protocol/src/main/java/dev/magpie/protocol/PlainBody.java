@@ -184,6 +184,16 @@ final class PlainBody implements BatchBody {
   }
 
   @Override
+  public boolean flagsOnlyFailures() {
+    for (int i = 0; i < flaggedCount(); i++) {
+      if ((numbers.flagged(i) & 0xFF & ~EventFlags.FAILED) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   public int rowBytes() {
     return rowBytes;
   }

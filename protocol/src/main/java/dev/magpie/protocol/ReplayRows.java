@@ -15,6 +15,8 @@ public final class ReplayRows implements ReplayText.Lines {
   private static final byte[] FAILED = "true".getBytes(UTF_8);
   private static final byte[] SUCCEEDED = "false".getBytes(UTF_8);
 
+  private static final int MOST_KEPT_TUPLES = 256;
+
   private final SavedBatch saved;
   private final Layout layout;
   private final long firstWindow;
@@ -110,6 +112,9 @@ public final class ReplayRows implements ReplayText.Lines {
   }
 
   private void writeLabelsAndAmount(LabelColumns wanted, ByteSink out) {
+    if (labelFields.size() == MOST_KEPT_TUPLES) {
+      labelFields.clear();
+    }
     write(
         labelFields.computeIfAbsent(event.labels(), labels -> fieldsOf(wanted.valuesIn(labels))),
         out);

@@ -16,7 +16,6 @@ public record SavedBatch(OpenWindows open, Batch batch) {
 
   public static SavedBatch parse(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
-    return new SavedBatch(
-        new OpenWindows(in.signed(), in.signed()), Batch.parseReplayed(in.sized()));
+    return new SavedBatch(new OpenWindows(in.signed(), in.signed()), Batch.parseSaved(in.sized()));
   }
 }

@@ -52,6 +52,14 @@ final class SparseColumn {
     return gaps.count();
   }
 
+  boolean allAre(int value) {
+    int differences = 0;
+    for (int i = 0; i < count(); i++) {
+      differences |= valueAt(i) ^ value;
+    }
+    return differences == 0;
+  }
+
   private int valueAt(int place) {
     int bit = place * width;
     return (int) ((Words.get(bytes, valuesAt + (bit >>> 3)) >>> (bit & 7)) & Bits.maskOf(width));

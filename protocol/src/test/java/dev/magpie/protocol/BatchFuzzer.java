@@ -52,6 +52,7 @@ public final class BatchFuzzer {
         assertThat(event.latencyUs()).isEqualTo(smallLatenciesUs[event.index()]);
       }
     }
+    assertThat(batch.lengthInRows()).isEqualTo(batch.spelt().bytes().length);
     List<Whole> all = RandomEvents.readFrom(batch);
     NameList other = batch.listId() == NameList.NO_ID ? LIST : NameList.NONE;
     CodedEvents again = CodedEvents.of(batch, other);

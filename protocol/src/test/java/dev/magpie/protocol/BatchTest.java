@@ -364,4 +364,30 @@ class BatchTest {
   private static Refusal refusalOf(byte[] bytes) {
     return catchThrowableOfType(Refusal.class, () -> Batch.parse(bytes));
   }
+
+  @Test
+  void aSenderMayFlagOnlyFailuresInAnyForm() {
+    for (int flags = 1; flags <= EventFlags.ALL; flags++) {
+      BatchBuilder builder = new BatchBuilder();
+      for (int i = 0; i < 20; i++) {
+        builder.add(new Event(i, "m", "eu", 1));
+      }
+      builder.flagLast(flags);
+      for (byte[] frame :
+          List.of(
+              builder.toRows(ID, 0, 5, 5),
+              builder.toColumns(ID, 0, 5, 5),
+              builder.toCoded(ID, 0, 5, 5, NameList.NONE, null))) {
+        // A log of an earlier release may hold them all.
+        assertThat(Batch.parseSaved(frame).flagsOf(19)).isEqualTo(flags);
+        if (flags == EventFlags.FAILED) {
+          assertThat(Batch.parseFrame(frame).flagsOf(19)).isEqualTo(flags);
+        } else {
+          assertThatThrownBy(() -> Batch.parseFrame(frame))
+              .isInstanceOfSatisfying(
+                  Refusal.class, why -> assertThat(why.field()).isEqualTo("flags"));
+        }
+      }
+    }
+  }
 }

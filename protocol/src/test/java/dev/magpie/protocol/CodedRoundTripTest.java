@@ -29,7 +29,7 @@ class CodedRoundTripTest {
   }
 
   private static Batch coded(BatchId id, List<Whole> events, NameList list) {
-    return Batch.parseFrame(
+    return Batch.parse(
         RandomEvents.builderOf(events).toCoded(id, 3, STAMP_MS, 5, list, list.progress()));
   }
 

@@ -36,6 +36,8 @@ final class JsonLabels {
   private Labels common = Labels.NONE;
   private long unlistedCommonFaults;
   private long unlisted;
+  private final Map<Labels, Labels> tuples = new HashMap<>();
+  private long tupleBytes;
 
   /** For the batch, or for each event in order. */
   void describe(int index, Labels labels, @Nullable Amount amount) {
@@ -112,7 +114,14 @@ final class JsonLabels {
 
   private Joined join(Labels own) {
     List<Refusal> faults = new ArrayList<>(0);
-    return new Joined(common.with(own.asMap(), faults::add), faults);
+    Labels joined = common.with(own.asMap(), faults::add);
+    if (tupleBytes > Batch.MAX_BYTES) {
+      // No batch can hold them, and the batch's labels would be copied for each further event.
+      return new Joined(common, faults);
+    }
+    Labels known = tuples.putIfAbsent(joined, joined);
+    tupleBytes += known == null ? joined.encodedBytes() : 0;
+    return new Joined(known == null ? joined : known, faults);
   }
 
   private static @Nullable Batch encode(List<Own> all, Batch bare, BatchBuilder events) {
