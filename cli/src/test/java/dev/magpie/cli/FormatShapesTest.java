@@ -74,7 +74,7 @@ class FormatShapesTest {
   private static final Map<String, String> RECORDED_AS = Map.of("EpochHistory", "History");
 
   /** Requests that the last release has, but that no serving node sends in its newest format. */
-  private static final Set<String> NEVER_SENT = Set.of("migration.how-far", "restore.notice");
+  private static final Set<String> NEVER_SENT = Set.of("placement.weigh");
 
   private static final Pattern TOKEN = Pattern.compile("[\\w.$-]+(:|\\[])?|[{}<>\\[\\],]");
 

@@ -5,10 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,9 +76,6 @@ public final class SpanIds {
     /** Names a server span that lacks a name, which a held span may lend it. Since format 10. */
     NAMELESS;
 
-    public static final Set<Use> KEPT =
-        Collections.unmodifiableSet(EnumSet.of(KEEP, KEEP_OUTER, KEEP_UNSTATED));
-
     public boolean seeks() {
       return this == SEEK_OUTER || this == SEEK_INNER;
     }
@@ -136,23 +130,14 @@ public final class SpanIds {
     this.hasInnerMarks = inner;
   }
 
-  /** What a group logs when it has settled which spans count, though others are to save them. */
-  public static SpanIds withWinners(byte[] marks, byte[] winners) {
-    return withTrailer(marks, END, winners);
-  }
-
   /** What a group logs when it ceases to hold some spans. */
   public static SpanIds withHolds(byte[] records, byte[] changes) {
-    return withTrailer(records, END_BEFORE_HOLDS, changes);
+    ByteSink out = new ByteSink(records.length + BYTES_EACH + changes.length);
+    write(out.raw(records, 0, records.length), END_BEFORE_HOLDS, new byte[Fingerprint.BYTES]);
+    return new SpanIds(out.raw(changes, 0, changes.length).toBytes());
   }
 
-  private static SpanIds withTrailer(byte[] records, long head, byte[] trailer) {
-    ByteSink out = new ByteSink(records.length + BYTES_EACH + trailer.length);
-    write(out.raw(records, 0, records.length), head, new byte[Fingerprint.BYTES]);
-    return new SpanIds(out.raw(trailer, 0, trailer.length).toBytes());
-  }
-
-  /** Empty, unless it was made {@link #withWinners}. */
+  /** Empty, unless an arbiter of 0.5 has logged it. */
   public byte[] winners() {
     return trailerAfter(END);
   }
@@ -234,12 +219,6 @@ public final class SpanIds {
   public byte @Nullable [] traceOf(int span) {
     int record = spans[span] + 1;
     return record < records && useOf(record) == Use.TRACE ? keyOf(record) : null;
-  }
-
-  /** The record of its {@link Use#ALIAS}, which is its last if it has one. Otherwise -1. */
-  public int aliasOf(int span) {
-    int record = endOf(span) - 1;
-    return useOf(record) == Use.ALIAS && timeOf(record) > 0 ? record : -1;
   }
 
   /** In the log, a mark may belong to no span. */

@@ -4,11 +4,11 @@ package dev.magpie.protocol;
 public final class Version {
   public static final String NUMBER = "0.6.0";
 
-  /** The format of 0.5.0. A cluster that began with it stays in it until it is finalized. */
-  public static final int PREVIOUS_FORMAT = 10;
+  /** The format of 0.6.0. A cluster that began with it stays in it until it is finalized. */
+  public static final int PREVIOUS_FORMAT = 11;
 
   /** The format of a new cluster, and of an older one after {@code upgrade --finalize}. */
-  public static final int FORMAT = 11;
+  public static final int FORMAT = 12;
 
   /**
    * A format names all that nodes store and send each other. A change that would mislead the last
@@ -21,9 +21,6 @@ public final class Version {
 
   /** What a group's log entry of an earlier format is read as. */
   public static final int OLDEST_ENTRY_FORMAT = 10;
-
-  /** Batches in form 6, and the lists of names that they are encoded against. */
-  public static final int LISTS_SINCE = 11;
 
   /** Labels, views and objectives. */
   public static final int LABELS_SINCE = 11;
@@ -42,18 +39,6 @@ public final class Version {
 
   /** A group remembers the sessions that may have a spool for longer. */
   public static final int SPOOLS_SINCE = 11;
-
-  /** Windows wait for exporters of spans. */
-  public static final int SPAN_GRACE_SINCE = 11;
-
-  /** A node may state how many logs it can own. */
-  public static final int LOG_LIMITS_SINCE = 11;
-
-  /** A restore may mark windows, and bring summaries of another shape. */
-  public static final int RESTORED_MARKS_SINCE = 11;
-
-  /** Nodes send the reports that adding voters to a single one waits for. */
-  public static final int VOTER_REPORTS_SINCE = 11;
 
   private Version() {}
 }

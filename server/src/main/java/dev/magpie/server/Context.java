@@ -4,7 +4,6 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
 import dev.magpie.server.contracts.cluster.Member;
@@ -167,14 +166,11 @@ public record Context(
 
   /**
    * What exporters add to the grace and to {@code partial_after}. The schedule of the spans'
-   * attributes ends a few minutes after the last span that the cluster has taken. A publisher of
-   * 0.5.0 would not allow for this wait.
+   * attributes ends a few minutes after the last span that the cluster has taken.
    */
   private long exportWaitMs(ClusterView view) {
     long decidedBelowMs = view.guidance().spanAttributes().decidedBelowMs();
-    if (decidedBelowMs == 0
-        || decidedBelowMs + EXPORTERS_AWAITED_MS <= timeMs()
-        || format() < Version.SPAN_GRACE_SINCE) {
+    if (decidedBelowMs == 0 || decidedBelowMs + EXPORTERS_AWAITED_MS <= timeMs()) {
       return 0;
     }
     long spanGraceMs = SharedSettings.longest(view, SharedSettings::spanGraceMs, 0);

@@ -3,7 +3,6 @@ package dev.magpie.server;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
 import dev.magpie.server.group.spans.SpanSearch;
 import dev.magpie.server.group.state.SavedBatches;
@@ -31,15 +30,11 @@ public final class SpanLog {
   }
 
   public NewSpans newSpansOf(SavedBatches memory, Batch batch, OpenWindows open) {
-    return newSpansOf(memory, batch, open, Version.RELEASE.newestFormat());
-  }
-
-  public NewSpans newSpansOf(SavedBatches memory, Batch batch, OpenWindows open, int format) {
-    return memory.spans().judge(batch, searched(memory, batch), open, format);
+    return memory.spans().judge(batch, searched(memory, batch), open);
   }
 
   public Batch withWinners(SavedBatches memory, Batch batch) {
-    return memory.spans().arbitrate(batch, searched(memory, batch), Version.FORMAT).toSave();
+    return memory.spans().arbitrate(batch, searched(memory, batch));
   }
 
   public boolean hasSaved(SavedBatches memory, Batch batch) {

@@ -35,11 +35,6 @@ public final class AddVotersCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           config.dataDir() + " has not run in a cluster of this release yet; start it first");
     }
-    // Only one voter can become three, and that waits for reports which 0.5 does not send.
-    if (format < Version.VOTER_REPORTS_SINCE && config.voters().size() == 3) {
-      throw new IllegalArgumentException(
-          "the upgrade is not finalized; run magpie upgrade --finalize before you add voters to a single one");
-    }
     Identity.checkFormat(config.dataDir());
     try (Closeable lock = DataDirLock.acquire(config.dataDir())) {
       List<String> voters = SeatGrowth.apply(config);

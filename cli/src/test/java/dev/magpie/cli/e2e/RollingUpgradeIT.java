@@ -17,8 +17,6 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
-import dev.magpie.protocol.Receipt;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Role;
 import java.io.File;
@@ -106,7 +104,7 @@ class RollingUpgradeIT {
 
   /** The load is enough for lists, and each release reads the other's entries back in the audit. */
   @Test
-  void aLoadedClusterCanGoBackUntilItIsFinalizedAndOnlyThenTakesForm6() throws Exception {
+  void aLoadedClusterCanGoBackUntilItIsFinalizedAndKeepsItsLists() throws Exception {
     assumeTrue(Files.exists(LAST.resolve("cli/target/lib")), "the last release is not built");
     String last = LAST + "/cli/target/lib/*";
     long never = Durations.FOREVER_MS;
@@ -119,12 +117,13 @@ class RollingUpgradeIT {
       try (Senders senders = new Senders(rig, 6000)) {
         for (String release : List.of(OURS, last)) {
           raw.save(raw.nextInColumns());
+          raw.save(raw.nextInForm6(raw.awaitList()));
           for (int node = 1; node <= 3; node++) {
             restart(rig, node, release);
           }
           senders.awaitProgress();
           raw.retryAll();
-          assertThat(raw.offeredForm()).isLessThan(Batch.CODED_FORM);
+          assertThat(raw.offeredForm()).isEqualTo(Batch.CODED_FORM);
         }
         senders.finishAndAudit();
       }
@@ -132,12 +131,10 @@ class RollingUpgradeIT {
         for (int node = 1; node <= 3; node++) {
           restart(rig, node, OURS);
         }
-        byte[] early = raw.nextInForm6(NameList.NONE);
-        assertThat(raw.refusalOf(early).status()).isEqualTo(Refusal.UNAVAILABLE);
+        raw.save(raw.nextInForm6(NameList.NONE));
 
         Cli.ok("upgrade", "--finalize", "--url", rig.node(1).url());
-        raw.save(early);
-        eventually(() -> assertThat(raw.offeredForm()).isEqualTo(Batch.CODED_FORM));
+        raw.retryAll();
         NameList list = raw.awaitList();
         raw.save(raw.nextInForm6(list));
         byte[] stray = raw.nextInForm6(NameList.of(1, List.of("eu"), List.of("m"), List.of()));
@@ -154,9 +151,9 @@ class RollingUpgradeIT {
     }
   }
 
-  /** The last release skips labels in JSON. A long window keeps the logs from sealing too soon. */
+  /** A long window keeps the logs from sealing too soon. */
   @Test
-  void labelsAreReportedUntilFinalizingAndKeptFromThenOnAndNoRetryCountsTwice() throws Exception {
+  void labelsAreKeptAtEveryStepAndNoRetryCountsTwice() throws Exception {
     assumeTrue(Files.exists(LAST.resolve("cli/target/lib")), "the last release is not built");
     long never = Durations.FOREVER_MS;
     ClusterSettings settings =
@@ -181,11 +178,9 @@ class RollingUpgradeIT {
 
       assertThat(LabelsIT.post(node, bodies.get(0)).ignored()).isEmpty();
       restart(rig, 1, OURS);
-      assertThat(LabelsIT.post(node, bodies.get(1)).ignored())
-          .map(Receipt.Ignored::field)
-          .containsExactly("labels", "amount");
+      assertThat(LabelsIT.post(node, bodies.get(1)).ignored()).isEmpty();
       Cli.ok("upgrade", "--finalize", "--url", node.url());
-      eventually(() -> assertThat(new RawSession(rig).offeredForm()).isEqualTo(Batch.CODED_FORM));
+      eventually(() -> assertThat(rig.status().format()).isEqualTo(FORMAT));
       for (byte[] body : bodies) {
         assertThat(LabelsIT.post(node, body).saved()).isOne();
       }
@@ -195,7 +190,7 @@ class RollingUpgradeIT {
       assertThat(
               LabelsIT.inJson(
                   LabelsIT.get(rig, "/v1/replay?format=json&from=" + first + "&to=" + last)))
-          .containsExactly(bare.get(0), bare.get(1), labelled.get(2));
+          .isEqualTo(labelled);
     }
   }
 

@@ -28,17 +28,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The last release saved nested server spans as one event, and this one judges each alone. No retry
- * may count again, whichever of them reads the export and whichever owns its group.
+ * Release 0.5.0 saved nested server spans as one event, and this one judges each alone. No retry
+ * may count again after the one stop that takes a cluster from that release to this.
  */
 @EndToEnd(lengthy = true)
 class SpanUpgradeIT {
   private static final String OURS = System.getProperty("java.class.path");
-  private static final Path LAST_LIB =
-      Path.of("..", "target", "last-release", "cli", "target", "lib").toAbsolutePath();
-  private static final String LAST = LAST_LIB + "/*";
+  private static final Path OLD_LIB =
+      Path.of("..", "target", "release-0.5.0", "cli", "target", "lib").toAbsolutePath();
+  private static final String OLD = OLD_LIB + "/*";
 
-  /** Long enough to kill all nodes while the last release still holds some spans. */
+  /** Long enough to kill all nodes while 0.5.0 still holds some spans. */
   private static final long GRACE_MS = 5000;
 
   private static final long OUTER_US = 9000;
@@ -98,39 +98,33 @@ class SpanUpgradeIT {
   private final Map<String, List<Integer>> expected = new HashMap<>();
   private int traces;
 
-  /** With a spread of 1, the last release has an arbiter pair the spans. */
+  /** With a spread of 1, 0.5.0 has an arbiter pair the spans. */
   @ParameterizedTest
   @ValueSource(ints = {16, 1})
   void noRetryCountsAgainAndNoHeldSpanIsLost(int spread) throws Exception {
-    assumeTrue(Files.exists(LAST_LIB), "the last release is not built");
+    assumeTrue(Files.exists(OLD_LIB), "0.5.0 is not built");
     long forever = Durations.FOREVER_MS;
     ClusterSettings settings =
         new ClusterSettings(
             Layout.of(1000, 256, spread), "auto", "auto", GRACE_MS, forever, forever);
     try (Rig rig = new Rig(3, settings)) {
-      run(rig, LAST, LAST, LAST);
+      run(rig, OLD, OLD, OLD);
       long first = rig.now();
       sendNew(rig.node(1), request -> List.of(1));
       List<Request> neverRepeated = newRequests();
       neverRepeated.removeIf(request -> request.place != MerchantOn.INNER);
       send(rig.node(1), neverRepeated, Request::inner);
       neverRepeated.forEach(request -> expected.put(request.merchant(), List.of(1)));
+      List<Request> straddling = newRequests();
+      straddling.removeIf(request -> request.place != MerchantOn.RESOURCE || !request.flags);
+      send(rig.node(1), straddling, Request::inner);
+      straddling.forEach(request -> expected.put(request.merchant(), List.of(1)));
 
       run(rig, OURS, OURS, OURS);
+      send(rig.node(1), straddling, Request::outer);
       sendNew(rig.node(1), request -> List.of(request.spansWithAMerchant()));
       retryAll(rig);
 
-      run(rig, OURS, LAST, LAST);
-      // An owner of the last release still pairs the spans that this one has read.
-      sendNew(rig.node(1), request -> List.of(1, request.spansWithAMerchant()));
-      sendNew(rig.node(2), request -> List.of(1));
-      retryAll(rig);
-
-      run(rig, LAST, LAST, LAST);
-      retryAll(rig);
-      sendNew(rig.node(3), request -> List.of(1));
-
-      run(rig, OURS, OURS, OURS);
       Cli.ok("upgrade", "--finalize", "--url", rig.node(1).url());
       eventually(() -> assertThat(rig.status().format()).isEqualTo(Version.FORMAT));
       rig.awaitPublished(rig.now());
@@ -161,12 +155,12 @@ class SpanUpgradeIT {
   @ParameterizedTest
   @ValueSource(ints = {16, 1})
   void aPartnerThatLiesFarAwayInTheLogIsFoundOrTheSpanIsDoubtful(int spread) throws Exception {
-    assumeTrue(Files.exists(LAST_LIB), "the last release is not built");
+    assumeTrue(Files.exists(OLD_LIB), "0.5.0 is not built");
     long forever = Durations.FOREVER_MS;
     ClusterSettings settings =
         new ClusterSettings(Layout.of(1000, 256, spread), "auto", "auto", 500, forever, forever);
     try (Rig rig = new Rig(1, settings)) {
-      run(rig, LAST);
+      run(rig, OLD);
       long first = rig.now();
       // A late span counts in the oldest open window, which must not lie before the range.
       rig.awaitPublished(first);

@@ -110,8 +110,8 @@ class UpgradeIT {
 
       NodeApi api = rig.node(1).api();
       for (LocalNode node : rig.cluster.nodes()) {
-        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(10);
-        assertThat(node.api().status().format()).isEqualTo(10);
+        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(11);
+        assertThat(node.api().status().format()).isEqualTo(11);
       }
       // A node that answers the survey late is listed without its release.
       eventually(

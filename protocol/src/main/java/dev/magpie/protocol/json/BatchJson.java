@@ -96,13 +96,13 @@ public final class BatchJson {
       }
     }
 
-    Parsed toBatch(boolean takesLabels) {
+    Parsed toBatch() {
       Batch batch =
           Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
               .withWatermark(watermarkMs)
               .withBacklog(backlog);
       Batch bare = Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
-      return labels.finish(bare, events, takesLabels);
+      return labels.finish(bare, events);
     }
   }
 
@@ -113,29 +113,25 @@ public final class BatchJson {
     this.json = json;
   }
 
-  /**
-   * Returns the batch, or throws a {@link Refusal}.
-   *
-   * @param takesLabels false if the cluster cannot keep labels and amounts yet
-   */
-  public static Parsed read(byte[] body, boolean takesLabels) {
-    Parsed plain = PlainBatchJson.tryRead(body, takesLabels);
-    return plain != null ? plain : readAny(body, takesLabels);
+  /** Returns the batch, or throws a {@link Refusal}. */
+  public static Parsed read(byte[] body) {
+    Parsed plain = PlainBatchJson.tryRead(body);
+    return plain != null ? plain : readAny(body);
   }
 
   public static Batch parse(byte[] body) {
-    return read(body, true).batch();
+    return read(body).batch();
   }
 
   /** The same without the quick way for plain bodies. */
   public static Batch parseAny(byte[] body) {
-    return readAny(body, true).batch();
+    return readAny(body).batch();
   }
 
-  static Parsed readAny(byte[] body, boolean takesLabels) {
+  static Parsed readAny(byte[] body) {
     try {
       // Jackson's own decoder lets overlong forms through, and takes some input for UTF-16.
-      return parse(body, UTF_8.newDecoder(), false).toBatch(takesLabels);
+      return parse(body, UTF_8.newDecoder(), false).toBatch();
     } catch (CharacterCodingException notUtf8) {
       throw blameEncoding(body);
     } catch (IOException e) {
@@ -148,7 +144,7 @@ public final class BatchJson {
     CharsetDecoder lenient = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
     try {
       parse(body, lenient.replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE)), false)
-          .toBatch(false);
+          .toBatch();
     } catch (Refusal refusal) {
       if (refusal.field() != null) {
         return refusal;

@@ -21,7 +21,6 @@ final class JsonLabels {
   /** In place of an event's index. */
   static final int BATCH = -1;
 
-  private static final String NOT_FINALIZED = "cannot be kept before upgrade --finalize";
   private static final String TOO_LARGE =
       "cannot be kept, since the batch would take over " + Batch.MAX_BYTES + " bytes";
 
@@ -70,7 +69,7 @@ final class JsonLabels {
    *
    * @param bare made of the events, which have no labels yet
    */
-  BatchJson.Parsed finish(Batch bare, BatchBuilder events, boolean takesLabels) {
+  BatchJson.Parsed finish(Batch bare, BatchBuilder events) {
     unlisted += unlistedCommonFaults * bare.size();
     for (Refusal fault : commonFaults) {
       for (int index = 0; index < bare.size(); index++) {
@@ -80,9 +79,9 @@ final class JsonLabels {
     Batch batch = bare;
     if (!described.isEmpty() || !common.isEmpty()) {
       List<Own> all = joinAll(bare.size());
-      Batch labelled = takesLabels ? encode(all, bare, events) : null;
+      Batch labelled = encode(all, bare, events);
       if (labelled == null) {
-        ignoreAll(all, takesLabels ? TOO_LARGE : NOT_FINALIZED);
+        ignoreAll(all, TOO_LARGE);
       } else {
         batch = labelled;
       }

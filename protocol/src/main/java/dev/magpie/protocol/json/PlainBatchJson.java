@@ -81,13 +81,13 @@ public final class PlainBatchJson {
 
   /** Null unless the body is plain and valid. */
   public static @Nullable Batch tryParse(byte[] body) {
-    BatchJson.Parsed parsed = tryRead(body, true);
+    BatchJson.Parsed parsed = tryRead(body);
     return parsed == null ? null : parsed.batch();
   }
 
-  static BatchJson.@Nullable Parsed tryRead(byte[] body, boolean takesLabels) {
+  static BatchJson.@Nullable Parsed tryRead(byte[] body) {
     try {
-      return new PlainBatchJson(body).readBatch().toBatch(takesLabels);
+      return new PlainBatchJson(body).readBatch().toBatch();
     } catch (Refusal notPlainOrInvalid) {
       return null;
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Receipt;
 import java.util.List;
@@ -48,7 +47,7 @@ class JsonLabelsTest {
   }
 
   private static BatchJson.Parsed read(String body) {
-    return BatchJson.read(body.getBytes(UTF_8), true);
+    return BatchJson.read(body.getBytes(UTF_8));
   }
 
   private static List<String> ignoredIn(BatchJson.Parsed parsed) {
@@ -150,22 +149,6 @@ class JsonLabelsTest {
   }
 
   @Test
-  void beforeFinalizingTheyAreReportedAndTheBatchIsInRows() {
-    BatchJson.Parsed parsed =
-        BatchJson.read(body("", "", ",'labels':{'a':'b'},'amount':1").getBytes(UTF_8), false);
-
-    assertThat(parsed.batch().coded()).isNull();
-    assertThat(Json.toBytes(parsed.complete(new Receipt(2, List.of()))))
-        .asString()
-        .isEqualTo(
-            "{'saved':2,'redated':[],'ignored':[%s,%s]}"
-                .formatted(
-                    "{'index':1,'field':'labels','detail':'labels cannot be kept before upgrade --finalize'}",
-                    "{'index':1,'field':'amount','detail':'amount cannot be kept before upgrade --finalize'}")
-                .replace('\'', '"'));
-  }
-
-  @Test
   void labelsThatNoBatchCanHoldCostNoEventAndTheReceiptStaysSmall() {
     String common =
         IntStream.range(0, 7)
@@ -198,9 +181,9 @@ class JsonLabelsTest {
                   pieces.get(random.nextInt(pieces.size())))
               .toString()
               .getBytes(UTF_8);
-      BatchJson.Parsed quick = PlainBatchJson.tryRead(body, true);
+      BatchJson.Parsed quick = PlainBatchJson.tryRead(body);
       if (quick != null) {
-        BatchJson.Parsed general = BatchJson.readAny(body, true);
+        BatchJson.Parsed general = BatchJson.readAny(body);
         assertThat(quick.batch().bytes()).isEqualTo(general.batch().bytes());
         assertThat(quick.ignored()).isEqualTo(general.ignored());
         taken++;

@@ -97,9 +97,6 @@ public interface Backend {
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
 
-  /** Whether the cluster's format allows {@link Batch#CODED_FORM}. It never refuses. */
-  boolean takesCodedForm();
-
   /** The list of names that this audience's sender should use, from memory. It never refuses. */
   NameList listFor(String source, String audience);
 

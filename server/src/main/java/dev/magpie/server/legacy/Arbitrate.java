@@ -17,8 +17,16 @@ import org.jspecify.annotations.Nullable;
 @Peers.Named("shard.arbitrate")
 public record Arbitrate(int group, byte[] events, byte[] spans, RetryInfo label, TokenLimits limits)
     implements Peers.BulkyRequest<Arbitrate.Outcome> {
-  /** The spans to save, and the answer to give once they are saved, unless that is a receipt. */
+  /**
+   * The spans to save.
+   *
+   * @param rejection always null. Only an arbiter in format 10 left spans out
+   */
   public record Outcome(byte[] events, byte[] spans, @Nullable Refused rejection) {
+    public Outcome(Batch toSave) {
+      this(toSave.bytes(), toSave.spans().bytes(), null);
+    }
+
     public Batch insteadOf(Batch asked) {
       return Batch.parsePiece(events, asked.retryInfo(), asked.limits())
           .withSpans(new SpanIds(spans));

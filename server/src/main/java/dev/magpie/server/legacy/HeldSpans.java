@@ -117,12 +117,6 @@ public final class HeldSpans {
         .withSpans(logged);
   }
 
-  public static byte[] encode(Event event, int flags, byte[] fingerprint) {
-    ByteSink out = new ByteSink(64).unsigned(event.timeMs()).text(event.merchant());
-    out.text(event.region()).unsigned(event.latencyUs()).unsigned(flags);
-    return out.sized(fingerprint).toBytes();
-  }
-
   /** Adds a span as 0.5 has stored it to a batch, and returns its fingerprint. */
   public static byte[] decode(byte[] span, BatchBuilder events, ByteSink ids) {
     ByteSource in = new ByteSource(span);

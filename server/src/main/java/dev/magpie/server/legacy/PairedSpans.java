@@ -4,7 +4,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Fingerprint;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +25,15 @@ import org.jspecify.annotations.Nullable;
  * again:
  *
  * <ul>
- *   <li>A span that those marks name is a retry.
- *   <li>A span is doubtful if 0.5 has counted, without doubt, an inner span of its trace within it.
+ *   <li>A span that those marks name, below the event or as its local parent, has counted.
+ *   <li>A span is doubtful if 0.5 has counted, without doubt, another span of its trace within it.
  *   <li>It is also doubtful if those marks are incomplete, or lie in too many entries to read.
  * </ul>
  *
- * <p>With {@link HeldSpans} and {@code Winners}, it goes when no release of format 10 may run
- * beside this one. See journal/decisions/spans/each-span-alone.md. Not thread-safe.
+ * <p>With {@link HeldSpans} and {@code Winners}, it goes when folders of format 10 no longer open.
+ * See journal/decisions/spans/each-span-alone.md. Not thread-safe.
  */
 public final class PairedSpans {
-  /** The last format whose logs a release that pairs spans may take over. */
-  public static final int LAST_FORMAT = 10;
-
   /** Of the fingerprints, without their last byte, which is a tag. */
   public static final Comparator<byte[]> KEY_ORDER =
       (one, other) ->
@@ -70,8 +67,6 @@ public final class PairedSpans {
   /** The traits from bit 16 on lie above the end's microseconds. */
   private static final int MICROS_BITS = 10;
 
-  private static final String NESTED = "parent_span_id";
-
   /** The records {@code [from, to)} of a batch: one that names a span, and then its marks. */
   private record Marked(
       SpanIds ids, int from, int to, long trace, int traits, long startUs, long endUs) {
@@ -95,6 +90,17 @@ public final class PairedSpans {
       return IntStream.range(from, to).filter(at -> ids.useOf(at) == Use.KEEP_OUTER);
     }
 
+    boolean isStatedParentOf(Marked child) {
+      return keysOf(Use.SEEK_INNER)
+          .anyMatch(own -> child.keysOf(Use.KEEP).anyMatch(parent -> parent == own));
+    }
+
+    private LongStream keysOf(Use use) {
+      return IntStream.range(from + 1, to)
+          .filter(at -> ids.useOf(at) == use)
+          .mapToLong(ids::longOf);
+    }
+
     boolean names(Marked other) {
       return other
           .idMarks()
@@ -107,7 +113,6 @@ public final class PairedSpans {
   private final ListMultimap<Long, Marked> byTrace = ArrayListMultimap.create();
   // These go by the batch's records.
   private final BitSet counted = new BitSet();
-  private final BitSet ignored = new BitSet();
   private final BitSet doubtful = new BitSet();
   private final Map<Integer, byte[]> arbitratedAs = new HashMap<>();
 
@@ -115,9 +120,6 @@ public final class PairedSpans {
     this.spans = spans;
     for (Marked span : markedIn(spans)) {
       byTrace.put(span.trace, span);
-      // A node of 0.5 that has read the export has not applied the rules for a local parent.
-      ignored.set(span.from, span.is(LOCAL) && !span.is(OWN_MERCHANT));
-      doubtful.set(span.from, span.is(LOCAL));
     }
   }
 
@@ -125,7 +127,8 @@ public final class PairedSpans {
   public void scan(SpanIds logged) {
     for (Marked old : markedIn(logged)) {
       for (Marked span : old.is(SURROUNDS | FIRST) ? byTrace.get(old.trace) : List.<Marked>of()) {
-        if (old.is(SURROUNDS) && span.liesWithin(old) && old.names(span)) {
+        if ((old.is(SURROUNDS) && span.liesWithin(old) && old.names(span))
+            || (old.is(FIRST) && old.liesWithin(span) && span.isStatedParentOf(old))) {
           if (logged.useOf(old.from) == Use.ARBITRATED) {
             arbitratedAs.put(span.from, disguised(logged.keyOf(old.from)));
           } else {
@@ -161,10 +164,6 @@ public final class PairedSpans {
     return counted.get(record);
   }
 
-  public boolean isIgnored(int record) {
-    return ignored.get(record);
-  }
-
   public boolean isDoubtful(int record) {
     return doubtful.get(record);
   }
@@ -177,26 +176,6 @@ public final class PairedSpans {
   /** Whether a {@link #scan} of these could find anything. */
   public static boolean hasPairs(SpanIds logged) {
     return markedIn(logged).stream().anyMatch(span -> span.is(SURROUNDS | FIRST));
-  }
-
-  /** Tells a node of 0.5 that spans are left out though nothing is lost. */
-  public static Refusal nested() {
-    return new Refusal(Refusal.TOO_OLD, NESTED, "a server span lies within another of its process");
-  }
-
-  /** An owner of 0.5 gives that answer too, for the spans that it has paired. */
-  public static boolean isNested(Refusal rejection) {
-    return NESTED.equals(rejection.field());
-  }
-
-  /** Copies those marks of a span that an owner of 0.5 needs in the log. */
-  public static void copyMarks(SpanIds spans, int span, ByteSink out) {
-    for (int at = spans.recordOf(span) + 1; at < spans.endOf(span); at++) {
-      Use use = spans.useOf(at);
-      if (use == Use.DETAIL || Use.KEPT.contains(use)) {
-        out.raw(spans.bytes(), at * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
-      }
-    }
   }
 
   public static void writeDetails(ByteSink out, long trace, int traits, long startUs, long endUs) {

@@ -140,11 +140,6 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public boolean takesCodedForm() {
-    return peers.format() >= Version.LISTS_SINCE;
-  }
-
-  @Override
   public NameList listFor(String source, String audience) {
     Joined parts = partsIfJoined();
     return parts == null ? NameList.NONE : parts.core().lists().offeredTo(source, audience);

@@ -72,14 +72,13 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
 
   /** Every writer asks at every tick, and a crowd is long to go through. */
   private static Supplier<Choice> choiceIn(Metadata metadata, int setting) {
-    record Known(ClusterView view, int format, Choice choice) {}
+    record Known(ClusterView view, Choice choice) {}
     AtomicReference<@Nullable Known> last = new AtomicReference<>();
     return () -> {
       ClusterView view = metadata.directory().view();
-      int format = metadata.format();
       Known known = last.get();
-      if (known == null || known.format() != format || !known.view().equals(view)) {
-        known = new Known(view, format, Copies.in(view, setting, format));
+      if (known == null || !known.view().equals(view)) {
+        known = new Known(view, Copies.in(view, setting));
         last.set(known);
       }
       return known.choice();

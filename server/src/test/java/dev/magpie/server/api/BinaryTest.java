@@ -116,20 +116,7 @@ class BinaryTest extends ServedApi {
   }
 
   @Test
-  void aConnectedSenderIsToldOnceThatTheUpgradeIsFinalized() throws Exception {
-    Socket socket = open();
-    backend.takesCodedForm = true;
-
-    say(socket, frame(batch(0, 1)));
-    assertThat(((Reply.Greeting) read(socket)).form()).isEqualTo(Batch.CODED_FORM);
-    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
-    say(socket, frame(batch(1, 1)));
-    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
-  }
-
-  @Test
   void aSenderThatTakesListsIsToldOnceWhereItsGroupWouldGo() throws Exception {
-    backend.takesCodedForm = true;
     backend.nextNode = "http://next";
     Socket older = open();
     say(older, frame(batch(0, 1)));
@@ -168,7 +155,6 @@ class BinaryTest extends ServedApi {
 
   @Test
   void noticesThinOutForAHeldSenderOfTheCodedFormAndForNoOther() throws Exception {
-    backend.takesCodedForm = true;
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> batch.id().sequence() == 0 ? slow : completedFuture(ONE);
     Socket coded = say(open(), frame(codedBatch(0)));

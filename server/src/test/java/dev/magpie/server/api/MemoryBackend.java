@@ -64,7 +64,6 @@ final class MemoryBackend implements Backend, RegionRegistry {
   final AtomicInteger regionReads = new AtomicInteger();
   final AtomicInteger resultReads = new AtomicInteger();
   final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
-  volatile boolean takesCodedForm;
   volatile long generation;
   volatile @Nullable String nextNode;
 
@@ -220,11 +219,6 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public boolean isNodeUrl(String url) {
     return url.equals("http://other-node:7401");
-  }
-
-  @Override
-  public boolean takesCodedForm() {
-    return takesCodedForm;
   }
 
   @Override

@@ -56,11 +56,10 @@ class CopiesTest {
   }
 
   @Test
-  void theSettingOfThreeTakesAllThreeOnlyOnceTheUpgradeIsFinalized() {
+  void theSettingOfThreeTakesAllThreeAlsoWhileAMachineIsDown() {
     ClusterView view = fiveMachinesOfWhichOneIsDown();
 
-    assertThat(Copies.in(view, 3, 10)).isEqualTo(new Copies.Choice(3, false));
-    assertThat(Copies.in(view, 3, 11)).isEqualTo(new Copies.Choice(3, true));
+    assertThat(Copies.in(view, 3)).isEqualTo(new Copies.Choice(3, true));
   }
 
   @Test

@@ -39,7 +39,6 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
         claim.exact
             || laterOnesUnread
             || model.lackedRoom
-            || from <= model.lastWindowOfFormat10
             || from <= model.lastMarkedByRestore
             || claim.missing.stream().anyMatch(run -> GONE.contains(run.reason()))
             || LongStream.rangeClosed(Math.max(from, model.firstWindow), model.latest())

@@ -401,17 +401,6 @@ class LateOwnerScenariosTest {
     assertThat(memberOf(world, host).availability()).isEqualTo(Availability.READY);
   }
 
-  @Test
-  void beforeAnUpgradeIsFinalizedALateNodeShedsLogsButAnnouncesNoLimit() {
-    Simulation world = new Simulation(new Scheduler(7, line -> {}), planOf(5, 16));
-    world.hosts.forEach(host -> host.format = Version.PREVIOUS_FORMAT);
-    load(world);
-    Host slow = world.ownerOf(Context.groupLog(0));
-    slow.groupBytesPerMs = BYTES_PER_MS / 5;
-    assertOnTime(world, 2);
-    assertThat(memberOf(world, slow)).isEqualTo(slow.member.with(Availability.UNREADY, null));
-  }
-
   /** Each has a backlog for the group, as after the clients have left its owner. */
   @Test
   void fortyNodesTogetherGiveOutTwiceTheOwnersCreditAtMost() {

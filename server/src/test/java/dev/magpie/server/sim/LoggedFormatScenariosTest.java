@@ -38,8 +38,8 @@ class LoggedFormatScenariosTest {
   }
 
   /**
-   * Nodes learn of the finalizing one by one, amid random faults. From then on the sources retry
-   * their earlier batches in form 6, also while their logs still have format 10.
+   * Nodes learn of the finalizing one by one, amid random faults. The sources retry their batches
+   * in other forms.
    */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
@@ -58,7 +58,7 @@ class LoggedFormatScenariosTest {
     new Nemesis(world).rage(8000);
     world.demandRecovery();
 
-    assertThat(world.model.lastWindowOfFormat10)
+    assertThat(world.model.lastWindowOfFormat11)
         .isBetween(world.model.firstWindow, world.model.latest() - 1);
   }
 

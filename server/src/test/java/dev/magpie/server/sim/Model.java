@@ -1,7 +1,5 @@
 package dev.magpie.server.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.github.luben.zstd.Zstd;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
@@ -22,7 +20,6 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.RangeSummary;
 import java.io.ByteArrayOutputStream;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +31,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -79,7 +75,6 @@ final class Model {
       BatchId id, BatchId replayedAs, long settledBelow, List<Event> events, boolean withdrawal) {}
 
   private static final class Group {
-    final Map<Long, String> merchants = new HashMap<>();
     final Map<Long, StoredEvents.Listed> lists = new HashMap<>();
     // The same as the log has them, oldest first.
     List<byte[]> listBytes = List.of();
@@ -118,8 +113,8 @@ final class Model {
   /** If so, the windows just before the first count as lost. */
   boolean restoresAnOldBackup;
 
-  /** The last window with events in an entry of format 10, whose late ones go unrecorded. */
-  long lastWindowOfFormat10 = Long.MIN_VALUE;
+  /** The last window with events in an entry of format 11. */
+  long lastWindowOfFormat11 = Long.MIN_VALUE;
 
   /** A restore has marked the windows up to this one as cut short. */
   long lastMarkedByRestore = Long.MIN_VALUE;
@@ -340,7 +335,7 @@ final class Model {
       publish(inline.length > 0 ? inline : joinChunks((int) in.unsigned(), in.unsigned()));
       serviceOf(log).wrote(latest() + 1);
       findSummary(place, index, summary);
-      if (place.equals("HERE") && latest() > lastWindowOfFormat10) {
+      if (place.equals("HERE")) {
         checkRedatedEventsAreRecorded(RangeSummary.fromBytes(summary));
       }
     } else {
@@ -409,15 +404,12 @@ final class Model {
     in.signed(); // This only helps the server to find its way.
     if (reached != group.reached) {
       // A reader may begin here, so no later entry may need an earlier name.
-      group.merchants.clear();
       noteLists(group, List.of());
       group.reached = reached;
     }
     skipStamp(in);
     long ownersTimeMs = in.signed();
-    if (version >= 7) {
-      in.unsigned(); // For how long senders may still catch up, which only guides the next owner.
-    }
+    in.unsigned(); // For how long senders may still catch up, which only guides the next owner.
     skipShortfalls(in);
     for (long numbers = kind == 0 ? 3 * in.unsigned() : 0; numbers > 0; numbers--) {
       in.unsigned(); // Limits for slow events. A result is judged by those that it states itself.
@@ -448,26 +440,24 @@ final class Model {
     }
     long lastWindow = UNSAVED;
     scheduler.check(
-        version == 6 || version == 7, Promise.SAVED_ONCE, () -> "an entry of version " + version);
+        version == 7 || version == 8, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      boolean plain = kind == 0 && items.size() >= (version == 7 ? 3 : 5);
+      boolean plain = kind == 0 && items.size() >= 3;
       items.add(plain ? in.sized() : unpack(in.sized(), kind == 0));
     }
     if (kind == 7) {
-      scheduler.check(version == 7, Promise.SAVED_ONCE, () -> "0.5 cannot read lists");
       noteLists(group, items);
       listsEver.addAll(group.lists.keySet());
     }
     if (kind == 0) {
-      for (Piece piece :
-          version == 7 ? codedPiecesIn(items, group) : piecesIn(items, group.merchants)) {
+      for (Piece piece : codedPiecesIn(items, group)) {
         lastWindow = Math.max(lastWindow, save(number, piece, oldest, newest));
       }
     }
     group.lastWindows.add(lastWindow);
-    if (version == 6) {
-      lastWindowOfFormat10 = Math.max(lastWindowOfFormat10, lastWindow);
+    if (version == 7) {
+      lastWindowOfFormat11 = Math.max(lastWindowOfFormat11, lastWindow);
     }
   }
 
@@ -548,67 +538,6 @@ final class Model {
       System.arraycopy(bytes, in.skip(8), text, 8 * word, 8);
     }
     return ByteBuffer.wrap(text);
-  }
-
-  private List<Piece> piecesIn(List<byte[]> items, Map<Long, String> merchants) {
-    List<ByteSource> columns = items.stream().map(ByteSource::new).toList();
-    IntUnaryOperator byteOf = column -> items.get(column)[columns.get(column).skip(1)] & 0xFF;
-    List<String> regions = new ArrayList<>();
-    while (columns.get(2).hasMore()) {
-      regions.add(columns.get(2).text());
-    }
-    long firstNew = columns.get(6).unsigned();
-    long number = firstNew;
-    ByteBuffer digits = digitsIn(columns.get(5), items.get(5));
-    if (number == 1) {
-      merchants.clear();
-    }
-    for (byte[] name = {}; columns.get(3).hasMore(); ) {
-      int left = byteOf.applyAsInt(3);
-      int shared = byteOf.applyAsInt(3);
-      name = Arrays.copyOf(name, byteOf.applyAsInt(3));
-      for (; left > 0; left--, number += 1 + name.length / 32) {
-        for (int at = shared; at < name.length; at++) {
-          name[at] = digits.capacity() > 0 ? digits.get() : (byte) byteOf.applyAsInt(4);
-        }
-        merchants.put(number, new String(name, UTF_8));
-      }
-    }
-    boolean inSeries = (columns.get(6).unsigned() & 2) != 0;
-    int numberBits = BigInteger.valueOf(columns.get(6).unsigned() - 1).bitLength();
-    List<Long> series = inSeries ? StoredNumbers.series(columns.get(6), firstNew) : List.of();
-    int[] eventCount = {0};
-    IntFunction<List<StoredEvents.Flagged>> read =
-        size -> {
-          List<StoredEvents.Flagged> events = new ArrayList<>();
-          for (StoredNumbers stored : StoredNumbers.read(columns.get(7), items.get(7), size)) {
-            int place = eventCount[0]++;
-            String merchant =
-                merchants.get(
-                    inSeries
-                        ? series.get(place)
-                        : StoredNumbers.bits(
-                            items.get(6), columns.get(6).skip(0), numberBits, place));
-            scheduler.check(merchant != null, Promise.SAVED_ONCE, () -> "an unknown merchant");
-            Event event =
-                new Event(
-                    stored.timeMs(),
-                    String.valueOf(merchant),
-                    regions.get(stored.region()),
-                    stored.latencyUs(),
-                    (stored.flags() & 2) != 0);
-            events.add(new StoredEvents.Flagged(event, stored.flags()));
-          }
-          return events;
-        };
-    List<Piece> pieces = piecesOf(columns.get(0), columns.get(1), read);
-    columns.get(6).skip(inSeries ? 0 : (eventCount[0] * numberBits + 7) / 8 + 8);
-    columns.get(7).skip(8);
-    scheduler.check(
-        columns.stream().noneMatch(ByteSource::hasMore) && series.size() <= eventCount[0],
-        Promise.SAVED_ONCE,
-        () -> "an entry holds more than its batches");
-    return pieces;
   }
 
   private List<Piece> codedPiecesIn(List<byte[]> items, Group group) {

@@ -9,7 +9,6 @@ import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
@@ -284,10 +283,7 @@ final class Source {
     BatchBuilder builder = new BatchBuilder();
     batch.events().forEach(builder::add);
     boolean described = batch.events().stream().anyMatch(event -> !event.labels().isEmpty());
-    boolean coded =
-        tries++ % 3 > 0
-            && builder.eventBytes() <= SHORT_ROW_BYTES * builder.size()
-            && hosts.stream().allMatch(host -> host.format == Version.FORMAT);
+    boolean coded = tries++ % 3 > 0 && builder.eventBytes() <= SHORT_ROW_BYTES * builder.size();
     byte[] bytes =
         coded || described
             ? builder.toCoded(

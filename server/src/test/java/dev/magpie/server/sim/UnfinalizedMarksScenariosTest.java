@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Logs move while senders are missing, and checkpoints have the format of 0.5.0. */
+/** Logs move while senders are missing, before an upgrade is finalized. */
 @Tag("slow")
 class UnfinalizedMarksScenariosTest {
   private static final long WINDOW_MS = 10_000;

@@ -59,11 +59,6 @@ public final class ExportReport {
     labelFault = labelFault.isEmpty() ? printable(detail) : labelFault;
   }
 
-  /** The sender is not told, since it would log each export of an upgrade, and can do nothing. */
-  synchronized void ignoreUntilFinalized(int labels) {
-    ignoredLabels += labels;
-  }
-
   synchronized int ignoredLabels() {
     return ignoredLabels;
   }

@@ -1,7 +1,6 @@
 package dev.magpie.server.api.otlp;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.legacy.PairedSpans;
 import java.util.Locale;
 
 /** Why a span does not become an event, from a short list that can serve as a metric's label. */
@@ -30,7 +29,7 @@ public enum Omission {
   public static Omission of(Refusal refusal) {
     return switch (refusal.reason()) {
       case TOO_OLD -> TOO_OLD;
-      case CONFLICT -> PairedSpans.isNested(refusal) ? NESTED : TOO_FAR_AHEAD;
+      case CONFLICT -> TOO_FAR_AHEAD;
       case TOO_LARGE -> TOO_LARGE;
       default -> REGION_REFUSED;
     };

@@ -8,8 +8,8 @@ import dev.magpie.server.legacy.PairedSpans;
 
 /**
  * Writes the marks that 0.5 gave a span which came alone. That release saved nested server spans as
- * one event. By these marks its nodes, and {@link PairedSpans}, know a part of such an event when
- * it is retried. This class goes when no release of format 10 may run beside this one.
+ * one event. By these marks {@link PairedSpans} knows a part of such an event when it is retried.
+ * This class goes when folders of format 10 no longer open.
  */
 record PairingMarks(Span span, Hasher hasher, ByteSink out) {
   // What a key means. Keys are stored, so these numbers must not change.

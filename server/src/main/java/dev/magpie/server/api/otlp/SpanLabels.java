@@ -26,19 +26,16 @@ final class SpanLabels {
 
   private final LabelAttributes attributes;
   private final List<String> keys;
-  private final boolean keeps;
   private final ExportReport report;
   private final Map<List<@Nullable Value>, Checked> known = new HashMap<>();
   private long roomBytes;
 
   /**
-   * @param keeps false before the upgrade is finalized
    * @param roomBytes for all tuples, which may be far larger than the spans that inherit them
    */
-  SpanLabels(LabelAttributes attributes, boolean keeps, long roomBytes, ExportReport report) {
+  SpanLabels(LabelAttributes attributes, long roomBytes, ExportReport report) {
     this.attributes = attributes;
     this.keys = attributes.keys();
-    this.keeps = keeps;
     this.roomBytes = roomBytes;
     this.report = report;
   }
@@ -80,9 +77,7 @@ final class SpanLabels {
     Amount amount = amountOf(values.subList(count, values.size()));
     int fields = checked.labels.size() + (amount == null ? 0 : 1);
     roomBytes -= checked.labels.encodedBytes() + (amount == null ? 0 : amount.unit().length());
-    if (!keeps) {
-      report.ignoreUntilFinalized(fields);
-    } else if (roomBytes < 0) {
+    if (roomBytes < 0) {
       report.ignore(fields, "the export's labels take too much room; send fewer spans");
     } else {
       events.describeLast(checked.labels, amount);

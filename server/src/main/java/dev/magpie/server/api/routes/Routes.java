@@ -166,7 +166,7 @@ public final class Routes {
           parsers.withBatch(
               request,
               (content, credit) -> {
-                BatchJson.Parsed parsed = BatchJson.read(content, backend.takesCodedForm());
+                BatchJson.Parsed parsed = BatchJson.read(content);
                 Batch batch = request.grant().admit(parsed.batch());
                 credit.cover(Ingest.weightOf(batch, backend.layout()), batch.size());
                 return action.apply(batch).thenApply(answer -> complete.apply(parsed, answer));

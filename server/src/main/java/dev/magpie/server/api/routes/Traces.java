@@ -53,12 +53,7 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
         content -> claimOf(grant, encoding, content),
         (content, credit) -> {
           Export export =
-              Export.read(
-                  encoding,
-                  content,
-                  backend.proposeAttributes(),
-                  backend.spanLabels(),
-                  backend.takesCodedForm());
+              Export.read(encoding, content, backend.proposeAttributes(), backend.spanLabels());
           return saveAll(export, grant, credit)
               .thenApply(saved -> success(encoding, export.report(), caller));
         });

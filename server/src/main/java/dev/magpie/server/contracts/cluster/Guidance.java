@@ -11,7 +11,7 @@ import java.util.TreeMap;
  *
  * @param drainsBegun how many drains were ever begun, which numbers them from 1
  * @param drains by node, the number of its drain, until that is cancelled or the node is removed
- * @param weights only 0.5.0 writes them, and plans by them
+ * @param weights unused, but 0.6.0 cannot read a record without them
  * @param seats the voters, once they differ from those that founded the cluster
  * @param handicaps likewise
  * @param spanAttributes by which the nodes read OpenTelemetry spans
@@ -60,10 +60,6 @@ public record Guidance(
     SortedMap<String, Long> fewer = new TreeMap<>(drains);
     fewer.remove(node);
     return new Guidance(drainsBegun, fewer, weights, seats, handicaps, spanAttributes);
-  }
-
-  public Guidance withoutWeights() {
-    return new Guidance(drainsBegun, drains, NONE.weights, seats, NONE.handicaps, spanAttributes);
   }
 
   public Guidance withSpanAttributes(AttributeSchedule now) {

@@ -28,18 +28,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a data folder and a cluster of format 8 or 9 into format 10, which reads all that they
+ * Takes a data folder and a cluster of format 8, 9 or 10 into format 11, which reads all that they
  * stored. This release cannot run in those formats, so each step first waits for the earlier
  * release's nodes to stop.
  *
- * <p>Peers refuse the requests of a node of 0.3.0 or 0.4.0 that is left over. Storage nodes and
- * voters refuse the writes of 0.3.0, and 0.4.0 exits when it sees the new definition, which it must
- * read for each session with the voters. A node of 0.5.0 goes on in format 10.
+ * <p>Peers refuse the requests of a node of 0.3.0 to 0.5.0 that is left over. Storage nodes and
+ * voters refuse the writes of 0.3.0, and the others exit when they see the new definition, which
+ * they must read for each session with the voters. A node of 0.6.0 goes on in format 11.
  */
 public final class FullStopUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(FullStopUpgrade.class);
   private static final int OLDEST = 8;
-  private static final int TO = 10;
+  private static final int TO = 11;
   private static final String ANSWER_OF_OLD_NODE = "speaks only format ";
   private static final long ASK_MS = 1000;
   private static final long LOOK_MS = 250;
@@ -80,9 +80,9 @@ public final class FullStopUpgrade {
   }
 
   /**
-   * Marks a folder of format 8 or 9 as one of 10, which 0.3.0 and 0.4.0 refuse. Call it with the
-   * folder locked, before anything else in it is written. While it waits, the node can still go
-   * back.
+   * Marks a folder of format 8 to 10 as one of 11, which 0.5.0 and all before it refuse. Call it
+   * with the folder locked, before anything else in it is written. While it waits, the node can
+   * still go back.
    *
    * <p>Silence shows nothing. A voter counts as it was last found, and those that were never found
    * must be too few for a quorum.
@@ -119,7 +119,7 @@ public final class FullStopUpgrade {
   }
 
   /**
-   * Returns the definition once it is of format 10 or later. Any node may be the one to raise it.
+   * Returns the definition once it is of format 11 or later. Any node may be the one to raise it.
    */
   ClusterDefinition raiseCluster(
       Store store, ClusterDefinition known, Supplier<List<Endpoint>> voters)
@@ -180,7 +180,7 @@ public final class FullStopUpgrade {
 
   private static Optional<Found> meaningOf(@Nullable Release release, Throwable failure) {
     if (release != null) {
-      // 0.5.0 answers in format 10 even while its cluster is in format 9.
+      // 0.6.0 answers in format 11 even while its cluster is in format 10.
       return Optional.of(release.oldestFormat() < TO ? Found.OLD_RELEASE : Found.NEW_RELEASE);
     }
     if (String.valueOf(failure.getMessage()).contains(ANSWER_OF_OLD_NODE)) {

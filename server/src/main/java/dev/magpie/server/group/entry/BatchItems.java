@@ -1,7 +1,5 @@
 package dev.magpie.server.group.entry;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
@@ -13,7 +11,6 @@ import dev.magpie.server.legacy.Format8Events;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -62,9 +59,8 @@ public final class BatchItems {
   }
 
   /**
-   * Only once the upgrade is finalized. A batch of form 6 keeps its bytes, and its list must be
-   * live. One of an older form, or with labels or amounts and no list, is encoded against the
-   * newest list of its audience.
+   * A batch of form 6 keeps its bytes, and its list must be live. One of an older form, or with
+   * labels or amounts and no list, is encoded against the newest list of its audience.
    *
    * @param logged gets each batch as a reader of the entry will
    */
@@ -93,27 +89,7 @@ public final class BatchItems {
     return items;
   }
 
-  /**
-   * For batches without labels and amounts.
-   *
-   * @param numbered the regions so far, in order, to which the batches' others are added
-   */
-  public static List<byte[]> ofFormat10(List<Batch> batches, Map<String, Integer> numbered) {
-    checkArgument(batches.stream().noneMatch(Batch::isDescribed), "labels would be dropped");
-    List<Batch> spelt =
-        batches.stream()
-            .filter(batch -> batch.size() > 0)
-            .map(batch -> batch.coded() == null ? batch : batch.spelt())
-            .toList();
-    List<byte[]> columns = Format10Events.write(spelt, numbered);
-    List<byte[]> items = beginWith(batches, numbered.keySet());
-    for (int i = 0; i < columns.size(); i++) {
-      items.add(i < Format10Events.PACKED_COLUMNS ? Packing.pack(columns.get(i)) : columns.get(i));
-    }
-    return items;
-  }
-
-  private static List<byte[]> beginWith(List<Batch> heads, Collection<String> regions) {
+  static List<byte[]> beginWith(List<Batch> heads, Collection<String> regions) {
     List<byte[]> items = new ArrayList<>();
     Heads.pack(heads, items);
     ByteSink names = new ByteSink(16 * regions.size());

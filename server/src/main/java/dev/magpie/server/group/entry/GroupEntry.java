@@ -21,15 +21,15 @@ import java.util.function.LongPredicate;
  * needs no name from an earlier entry: its first entry states the {@link LiveLists} again, or else
  * none is live. So those entries are all that a reader of the window needs.
  *
- * @param format whose rules apply to this entry. Along a log it never falls, and it rises only with
- *     an entry that seals a window. Entries of earlier releases count as the previous format.
+ * @param format whose rules apply to this entry. Along a log it never falls. Entries of formats 8
+ *     and 9 count as 10.
  * @param open the windows that take this entry's events
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
  * @param checkpoint where the latest checkpoint begins that is complete by the end of this entry
  * @param stamp decides when the events expire
  * @param timeMs the cluster's time when the entry was made
- * @param catchUpMs for how much longer the owner allowed senders to catch up with outages. The
- *     previous format does not state it
+ * @param catchUpMs for how much longer the owner allowed senders to catch up with outages. Format
+ *     10 does not state it
  * @param behind if this is the entry that seals some windows, what they still lacked
  * @param items {@link BatchItems}, which stay packed, or what the kind says
  */
@@ -56,7 +56,7 @@ public record GroupEntry(
       SourcesBehind behind,
       List<byte[]> items) {
     this(
-        Version.CATCH_UP_SINCE,
+        Version.FORMAT,
         kind,
         open,
         reached,
@@ -82,17 +82,15 @@ public record GroupEntry(
     ATTRIBUTES,
     /** Its one item has the source and name of each session whose silence a retry has ended. */
     RETRIES,
-    /** Its items are all {@link LiveLists}. The previous format has none. */
+    /** Its items are all {@link LiveLists}. Format 10 has none. */
     LISTS
   }
 
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
   public static final int FULL_BYTES = 1 << 20;
 
-  private static final int VERSION = 7;
-
-  /** That of formats 9 and 10. */
-  private static final int PREVIOUS_VERSION = 6;
+  /** An entry's version names its format: 8 is format 12, 7 is 11, and 6 is both 10 and 9. */
+  private static final int VERSION_BELOW_FORMAT = 4;
 
   /** That of 0.3, whose seals say only how many sources were behind. */
   private static final int OLDEST_VERSION = 5;
@@ -101,8 +99,7 @@ public record GroupEntry(
   public byte[] toBytes() {
     List<byte[]> stored = kind == Kind.BATCHES ? items : items.stream().map(Packing::pack).toList();
     ByteSink out = new ByteSink(128);
-    out.unsigned(format >= Version.CATCH_UP_SINCE ? VERSION : PREVIOUS_VERSION)
-        .unsigned(kind.ordinal());
+    out.unsigned(format - VERSION_BELOW_FORMAT).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     out.signed(timeMs);
@@ -147,20 +144,22 @@ public record GroupEntry(
   @SuppressWarnings("EnumOrdinal")
   private static GroupEntry readHead(ByteSource in) {
     long version = in.unsigned();
-    if (version < OLDEST_VERSION || version > VERSION) {
+    if (version < OLDEST_VERSION
+        || version + VERSION_BELOW_FORMAT > Version.RELEASE.newestFormat()) {
       throw new IllegalStateException("a log entry was written by another version of Magpie");
     }
+    int format = Math.max(Version.OLDEST_ENTRY_FORMAT, (int) version + VERSION_BELOW_FORMAT);
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());
     return new GroupEntry(
-        version == VERSION ? Version.CATCH_UP_SINCE : Version.OLDEST_ENTRY_FORMAT,
+        format,
         kind,
         open,
         in.signed(),
         in.signed(),
         Stamp.readFrom(in),
         in.signed(),
-        version == VERSION ? in.unsigned() : 0,
+        format >= Version.CATCH_UP_SINCE ? in.unsigned() : 0,
         SourcesBehind.readFrom(in, version == OLDEST_VERSION),
         version == OLDEST_VERSION || kind != Kind.BATCHES
             ? NewLimits.NONE

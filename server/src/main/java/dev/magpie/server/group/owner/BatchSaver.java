@@ -60,7 +60,6 @@ final class BatchSaver {
   private final Supplier<SlowLimits> slowLimits;
   private final Runnable nextStep;
   private final Deque<List<PendingBatch>> unanswered = new ArrayDeque<>();
-  private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
   // The batches that were taken from the inbox, and are left for a further step.
   private final Deque<PendingBatch> taken = new ArrayDeque<>();
   private boolean stepScheduled;
@@ -105,7 +104,6 @@ final class BatchSaver {
     unanswered.forEach(pendingBatches -> Inbox.refuse(pendingBatches, refusal));
     Inbox.refuse(List.copyOf(taken), refusal);
     spans.refuseAll(refusal);
-    arbitrations.forEach(answer -> answer.completeExceptionally(refusal));
   }
 
   boolean isBetweenSteps() {
@@ -324,25 +322,9 @@ final class BatchSaver {
     }
   }
 
-  /** Answers once the decision is durable. */
+  /** What 0.5 decided is durable, and this adds nothing. */
   CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
-    return spans
-        .arbitrate(batch, this::logArbitration)
-        .thenCompose(
-            outcome -> {
-              CompletableFuture<Arbitrate.Outcome> answer = new CompletableFuture<>();
-              arbitrations.addLast(answer);
-              term.afterAppends(() -> arbitrations.removeFirst().complete(outcome));
-              return answer;
-            });
-  }
-
-  private void logArbitration(Batch batch) {
-    OpenWindows open = state.openWindows();
-    sealer.stamp();
-    admit(batch, open, sealer.hasRoomForEvents(), context.clock().mayBeBehind());
-    spans.noteLogged(batch);
-    append(List.of(batch), open);
+    return spans.arbitrate(batch).thenApply(Arbitrate.Outcome::new);
   }
 
   private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {

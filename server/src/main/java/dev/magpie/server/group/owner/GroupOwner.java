@@ -295,7 +295,7 @@ final class GroupOwner {
         : confirmOwnership().thenApply(confirmed -> false);
   }
 
-  /** Answers once the decision is durable. The caller bounds how many wait. */
+  /** The caller bounds how many wait. */
   CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
     return whenServing(group -> group.saver.arbitrate(batch));
   }

@@ -4,19 +4,15 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.contracts.runtime.Refused;
 import dev.magpie.server.group.owner.Inbox.PendingBatch;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
 import dev.magpie.server.group.spans.SpanSearch;
-import dev.magpie.server.group.spans.Winners.Arbitration;
 import dev.magpie.server.group.state.GroupState;
-import dev.magpie.server.legacy.Arbitrate;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -84,7 +80,7 @@ final class SpanStage {
   NewSpans judge(PendingBatch pending, OpenWindows open) {
     SpanSearch search = Objects.requireNonNull(searches.remove(pending));
     lookups.catchUp(search);
-    return state.spans().judge(pending.batch(), search, open, state.format());
+    return state.spans().judge(pending.batch(), search, open);
   }
 
   /** To be called for each batch of spans that goes into the log's next entry. */
@@ -96,21 +92,10 @@ final class SpanStage {
     return whenComplete(search, complete -> state.spans().hasSaved(complete));
   }
 
-  /** The log gets what the arbiter must record, in the step in which that is decided. */
-  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch, Consumer<Batch> log) {
+  CompletableFuture<Batch> arbitrate(Batch batch) {
     return whenComplete(
         new SpanSearch(batch.id().source(), batch.spans()),
-        complete -> {
-          Arbitration decided = state.spans().arbitrate(batch, complete, state.format());
-          if (decided.toLog() != null) {
-            log.accept(decided.toLog());
-          }
-          Refusal rejection = decided.rejection();
-          return new Arbitrate.Outcome(
-              decided.toSave().bytes(),
-              decided.toSave().spans().bytes(),
-              rejection == null ? null : Refused.of(rejection));
-        });
+        complete -> state.spans().arbitrate(batch, complete));
   }
 
   private <T> CompletableFuture<T> whenComplete(SpanSearch search, Function<SpanSearch, T> answer) {

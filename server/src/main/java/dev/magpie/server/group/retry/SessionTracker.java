@@ -14,7 +14,7 @@ public interface SessionTracker<S extends Session> {
 
   S read(ByteSource in, Account.Source source);
 
-  void write(S session, ByteSink out, int format);
+  void write(S session, ByteSink out);
 
   /** Counts a session that was created or read, or with -1 one that is dropped. */
   void count(S session, int change);

@@ -410,7 +410,7 @@ public final class Sessions<S extends Session> {
     retired.writeTo(checkpoint);
   }
 
-  public void writeSessionsTo(Checkpoint checkpoint, int format) {
+  public void writeSessionsTo(Checkpoint checkpoint) {
     for (Account account : accounts.all()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
@@ -418,7 +418,7 @@ public final class Sessions<S extends Session> {
         (key, session) -> {
           ByteSink out = checkpoint.begin(Checkpoint.Item.SESSION);
           out.text(session.source.account.token).text(key.source).text(key.session);
-          tracker.write(session, out, format);
+          tracker.write(session, out);
         });
   }
 

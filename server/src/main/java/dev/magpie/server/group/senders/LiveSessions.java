@@ -51,8 +51,8 @@ final class LiveSessions implements SessionTracker<TrackedSession> {
   }
 
   @Override
-  public void write(TrackedSession session, ByteSink out, int format) {
-    session.writeTo(out, format, layout);
+  public void write(TrackedSession session, ByteSink out) {
+    session.writeTo(out, layout);
   }
 
   @Override

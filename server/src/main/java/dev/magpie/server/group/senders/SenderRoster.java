@@ -8,7 +8,6 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.group.entry.Checkpoint;
 import dev.magpie.server.group.retry.Sessions;
 import java.util.HashMap;
@@ -282,11 +281,7 @@ public final class SenderRoster {
             });
   }
 
-  void writeTo(Checkpoint checkpoint, int format) {
-    if (format < Version.SENDER_DETAILS_SINCE) {
-      Format10Roster.write(entries, checkpoint, layout);
-      return;
-    }
+  void writeTo(Checkpoint checkpoint) {
     entries.forEach(
         (key, entry) ->
             entry.writeTo(

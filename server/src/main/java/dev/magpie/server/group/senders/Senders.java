@@ -241,9 +241,9 @@ public final class Senders {
   }
 
   /** All but each session's progress, which is written with its session. */
-  public void writeTo(Checkpoint checkpoint, int format) {
+  public void writeTo(Checkpoint checkpoint) {
     live.writeTo(checkpoint);
-    roster.writeTo(checkpoint, format);
+    roster.writeTo(checkpoint);
   }
 
   public void load(Checkpoint.Item item, ByteSource in) {

@@ -3,7 +3,6 @@ package dev.magpie.server.group.senders;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.group.retry.Account;
 import dev.magpie.server.group.retry.Session;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +54,11 @@ public final class TrackedSession extends Session {
     return untrackedWindow == NOT_LIVE ? null : Laggard.untracked(source.name);
   }
 
-  void writeTo(ByteSink out, int format, Layout layout) {
+  void writeTo(ByteSink out, Layout layout) {
     writeHistoryTo(out);
     int leaves = leaving ? LEAVING : 0;
     if (progress != null) {
-      boolean inDetail = format >= Version.SENDER_DETAILS_SINCE && progress.hasDetails();
+      boolean inDetail = progress.hasDetails();
       out.unsigned((inDetail ? TRACKED_IN_DETAIL : TRACKED) | leaves);
       progress.writeTo(out, this, layout);
       if (inDetail) {

@@ -14,7 +14,6 @@ import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.group.retry.Account;
 import dev.magpie.server.group.retry.Accounts;
-import dev.magpie.server.legacy.PairedSpans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -63,8 +62,8 @@ public final class SpanJudge {
   }
 
   /** For the group that is the arbiter of the batch's source. */
-  public Winners.Arbitration arbitrate(Batch batch, SpanSearch search, int format) {
-    return memory.winners().arbitrate(batch, search.paired(), format);
+  public Batch arbitrate(Batch batch, SpanSearch search) {
+    return memory.winners().arbitrate(batch, search.paired());
   }
 
   /** Whether all of its spans are known as saved. */
@@ -81,12 +80,8 @@ public final class SpanJudge {
         .toArray();
   }
 
-  /**
-   * Judges each span by itself, since an export may be cut up and regrouped between two tries.
-   *
-   * @param format that of the group's log
-   */
-  public NewSpans judge(Batch batch, SpanSearch search, OpenWindows open, int format) {
+  /** Judges each span by itself, since an export may be cut up and regrouped between two tries. */
+  public NewSpans judge(Batch batch, SpanSearch search, OpenWindows open) {
     SpanIds spans = batch.spans();
     int[] unknown = unknownAmong(search);
     Account account = accounts.accountOrEmpty(batch.retryInfo().token());
@@ -98,12 +93,9 @@ public final class SpanJudge {
     FingerprintSet taken = new FingerprintSet();
     int tooOld = 0;
     int tooEarly = 0;
-    int nested = 0;
     for (int span : unknown) {
       byte[] fingerprint = spans.fingerprint(span);
-      if (search.paired().isIgnored(spans.recordOf(span))) {
-        nested++;
-      } else if (mayBeForgotten.test(spans.timeMs(span), fingerprint)) {
+      if (mayBeForgotten.test(spans.timeMs(span), fingerprint)) {
         tooOld++;
       } else if (spans.timeMs(span) > latestMs) {
         tooEarly++;
@@ -114,10 +106,8 @@ public final class SpanJudge {
     // A piece that came without spans is saved, since it tells that its source is live.
     boolean saves = !fresh.isEmpty() || spans.records() == 0;
     return new NewSpans(
-        saves
-            ? eventsOf(batch, fresh, search).withSpans(idsOf(fresh, search, presentMs, format))
-            : null,
-        rejectionOf(batch, tooOld, tooEarly, nested));
+        saves ? eventsOf(batch, fresh, search).withSpans(idsOf(fresh, search, presentMs)) : null,
+        rejectionOf(batch, tooOld, tooEarly));
   }
 
   /** Most batches count as they came, and are never decoded. */
@@ -140,7 +130,7 @@ public final class SpanJudge {
     return batch.flagsOf(span) | (doubtful ? EventFlags.DOUBTFUL : 0);
   }
 
-  private SpanIds idsOf(List<Integer> fresh, SpanSearch search, long presentMs, int format) {
+  private SpanIds idsOf(List<Integer> fresh, SpanSearch search, long presentMs) {
     SpanIds spans = search.spans();
     BiPredicate<byte[], Long> isFoundByTrace = memory.findsByTrace(search, presentMs);
     ByteSink ids = new ByteSink(SpanIds.BYTES_EACH * (fresh.size() + 1));
@@ -150,16 +140,13 @@ public final class SpanJudge {
       if (trace != null && isFoundByTrace.test(trace, spans.timeMs(span))) {
         new Mark(Use.TRACE, 0, trace).writeTo(ids);
       }
-      if (format <= PairedSpans.LAST_FORMAT) {
-        PairedSpans.copyMarks(spans, span, ids);
-      }
     }
     return new SpanIds(ids.toBytes());
   }
 
-  private static @Nullable Refusal rejectionOf(Batch batch, int tooOld, int tooEarly, int nested) {
+  private static @Nullable Refusal rejectionOf(Batch batch, int tooOld, int tooEarly) {
     if (tooOld + tooEarly == 0) {
-      return nested == 0 ? null : PairedSpans.nested().exceptFor(batch.size() - nested);
+      return null;
     }
     String detail =
         tooOld > 0

@@ -76,15 +76,9 @@ public final class SpanMemory {
     return held;
   }
 
-  /** A node of 0.5 may have given the span an alias, which names an inner span of its request. */
   boolean knows(SpanSearch search, int span) {
-    int alias = search.spans().aliasOf(span);
-    return hasRecord(search, search.spans().recordOf(span))
-        || (alias >= 0 && hasRecord(search, alias));
-  }
-
-  private boolean hasRecord(SpanSearch search, int record) {
     SpanIds spans = search.spans();
+    int record = spans.recordOf(span);
     return search.hasFound(record)
         || saved.contains(search.source(), spans.timeOf(record), spans.keyOf(record));
   }
@@ -173,7 +167,7 @@ public final class SpanMemory {
     long source = ForgottenTimes.hashOf(id.source());
     held.apply(id.source(), account.token, spans);
     boolean indexed = isIndexed(id, spans, presentMs);
-    // An owner of 0.5 looks for the marks of any span in the index.
+    // The marks that 0.5 has logged are found by the index, for any span.
     if (indexed || spans.hasPairingMarks()) {
       index.add(source, account, spans, entry, presentMs);
     }

@@ -6,10 +6,7 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
-import dev.magpie.protocol.SpanIds.Mark;
-import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.group.entry.Checkpoint;
 import dev.magpie.server.group.retry.Account;
 import dev.magpie.server.group.retry.Account.Exporter;
@@ -28,12 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Where a source's row of shards lies in several groups, release 0.5 had one of them, the arbiter,
  * pick one event for the nested spans of a request. These are the spans that it judged, each with
  * that event. A retry is replaced by it, which is then either known as saved or is saved at last.
- * While 0.5 may take the log over, each further span is logged as its own winner. Not thread-safe.
+ * Not thread-safe.
  */
 public final class Winners {
-  /** The spans may be saved once the batch to log, which has no events, is durable. */
-  public record Arbitration(Batch toSave, @Nullable Batch toLog, @Nullable Refusal rejection) {}
-
   /** The map's entry, its key and value, the span's array, and the item in a checkpoint. */
   private static final int BYTES_EACH = 40 + 32 + 40 + 20 + 32;
 
@@ -54,57 +48,29 @@ public final class Winners {
   }
 
   /** Puts the winner in place of each span that has one. */
-  Arbitration arbitrate(Batch batch, PairedSpans paired, int format) {
+  Batch arbitrate(Batch batch, PairedSpans paired) {
     SpanIds spans = batch.spans();
     List<Event> events = batch.events();
     BatchBuilder toSave = new BatchBuilder();
     ByteSink ids = new ByteSink(256);
-    ByteSink marks = new ByteSink(256);
-    ByteSink winners = new ByteSink(256);
     for (int span = 0; span < batch.size(); span++) {
       int record = spans.recordOf(span);
-      int alias = spans.aliasOf(span);
-      Winner winner =
-          firstWinnerOf(
-              spans.keyOf(record),
-              spans.keyOf(alias < 0 ? record : alias),
-              paired.arbitratedAs(record));
+      Winner winner = firstWinnerOf(spans.keyOf(record), paired.arbitratedAs(record));
       if (winner != null) {
         HeldSpans.decode(winner.span, toSave, ids);
-        if (alias >= 0) {
-          ids.raw(spans.bytes(), alias * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
-        }
-      } else if (!paired.isIgnored(record)) {
-        int flags = batch.flagsOf(span) | (paired.isDoubtful(record) ? EventFlags.DOUBTFUL : 0);
+      } else {
         toSave.add(events.get(span));
-        toSave.flagLast(flags);
+        toSave.flagLast(
+            batch.flagsOf(span) | (paired.isDoubtful(record) ? EventFlags.DOUBTFUL : 0));
         spans.copy(span, ids);
-        if (format <= PairedSpans.LAST_FORMAT) {
-          byte[] key = spans.fingerprint(span);
-          new Mark(Use.ARBITRATED, 0, PairedSpans.disguised(key)).writeTo(marks);
-          PairedSpans.copyMarks(spans, span, marks);
-          winners
-              .unsigned(1)
-              .unsigned(0)
-              .sized(key)
-              .sized(HeldSpans.encode(events.get(span), flags, key));
-        }
       }
     }
-    SpanIds logged = SpanIds.withWinners(marks.toBytes(), winners.toBytes());
-    return new Arbitration(
-        pieceOf(batch, toSave, new SpanIds(ids.toBytes())),
-        marks.size() == 0 ? null : pieceOf(batch, new BatchBuilder(), logged),
-        toSave.size() == batch.size() ? null : PairedSpans.nested().exceptFor(toSave.size()));
+    return Batch.parsePiece(toSave.toBytes(batch.id(), 0), batch.retryInfo(), batch.limits())
+        .withSpans(new SpanIds(ids.toBytes()));
   }
 
   private @Nullable Winner firstWinnerOf(byte[]... keys) {
     return Arrays.stream(keys).map(byKey::get).filter(Objects::nonNull).findFirst().orElse(null);
-  }
-
-  private static Batch pieceOf(Batch batch, BatchBuilder events, SpanIds ids) {
-    return Batch.parsePiece(events.toBytes(batch.id(), 0), batch.retryInfo(), batch.limits())
-        .withSpans(ids);
   }
 
   /** Takes those of a log entry. The two numbers before each are unused. */

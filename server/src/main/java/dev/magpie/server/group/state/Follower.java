@@ -1,7 +1,6 @@
 package dev.magpie.server.group.state;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.log.DurableMark;
@@ -91,10 +90,7 @@ public final class Follower {
   public synchronized CompletableFuture<?> follow(DurableMark mark) {
     long latest = published.getAsLong();
     // Until a publisher is heard, only the log has the limits for slow events.
-    if (latest > askedAfter
-        && latest >= context.firstWindow()
-        && context.format() >= Version.SNAPSHOTS_SINCE
-        && last.isDone()) {
+    if (latest > askedAfter && latest >= context.firstWindow() && last.isDone()) {
       askedAfter = latest;
       followed = null;
       last = CompletableFuture.completedFuture(null);

@@ -14,7 +14,6 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.group.entry.BatchItems;
-import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LiveLists;
 import dev.magpie.server.group.entry.LoggedBatch;
@@ -350,12 +349,11 @@ public final class GroupState {
 
   /** Whether {@link #changeLists} may be given these. */
   public boolean canLog(LiveLists next) {
-    return format >= Version.LISTS_SINCE && next.fitAnEntry();
+    return next.fitAnEntry();
   }
 
   /** The entry that makes these the live lists, and so retires all others. */
   public GroupEntry changeLists(LiveLists next) {
-    checkState(format >= Version.LISTS_SINCE, "a log of the previous format has no lists");
     lists = next;
     return newEntry(GroupEntry.Kind.LISTS, openWindows(), SourcesBehind.NONE, next.toItems());
   }
@@ -400,18 +398,12 @@ public final class GroupState {
     List<LoggedBatch> logged = new ArrayList<>(batches.size());
     Map<String, Integer> regions = new LinkedHashMap<>();
     NewLimits limits = limitsToState(batches, open, planned, regions);
-    // The log's format changes only at a seal. But labels come only once every node can read them.
-    boolean coded = format >= Version.LISTS_SINCE || batches.stream().anyMatch(Batch::isDescribed);
-    List<byte[]> items =
-        coded
-            ? BatchItems.of(batches, lists, regions.keySet(), logged)
-            : BatchItems.ofFormat10(batches, regions);
+    List<byte[]> items = BatchItems.of(batches, lists, regions.keySet(), logged);
     GroupEntry entry =
         newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, items).stating(limits);
     schedule.noteLogged(entry.itemBytes());
     log.accept(entry);
-    List<LoggedBatch> read = coded ? logged : new EntryReader().read(entry);
-    long recorded = summarise(entry, read, batch -> views.add(entry, List.of(batch)));
+    long recorded = summarise(entry, logged, batch -> views.add(entry, List.of(batch)));
     // An open window that is published or lost has no recorder.
     checkState(
         recorded == events || (recorded < events && recordedFrom > open.oldest()),
@@ -504,7 +496,7 @@ public final class GroupState {
     OpenWindows open = openWindows();
     schedule.noteSeal();
     boolean isDue = schedule.isDue(saved, stamp, hasRoom, context.retentionMs());
-    List<byte[]> parts = isDue ? saved.checkpoint(format) : List.of();
+    List<byte[]> parts = isDue ? saved.checkpoint() : List.of();
     // If the disks refused it, the log would never be served long enough for anything to expire.
     if (parts.isEmpty()
         || (!hasRoom
@@ -555,6 +547,8 @@ public final class GroupState {
   private GroupEntry newEntry(
       GroupEntry.Kind kind, OpenWindows open, SourcesBehind behind, List<byte[]> items) {
     checkState(reached >= open.oldest(), "an entry must reach its oldest open window");
+    // This release writes no older form, so a log that it finds in one goes on in this.
+    format = Math.max(format, Version.RELEASE.oldestFormat());
     lastEntryMs = context.timeMs();
     caughtUpMs = Math.max(lastEntryMs, ownersCaughtUpMs.applyAsLong(lastEntryMs));
     return new GroupEntry(

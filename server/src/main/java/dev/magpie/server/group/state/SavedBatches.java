@@ -128,7 +128,7 @@ public final class SavedBatches {
    * All of this, as nodes of the format can read it, in at least one part. Each part fits an entry.
    * They must be loaded in order.
    */
-  public List<byte[]> checkpoint(int format) {
+  public List<byte[]> checkpoint() {
     Checkpoint checkpoint = new Checkpoint();
     sessions.writeCommonItemsTo(checkpoint);
     spans.writeTo(checkpoint);
@@ -138,8 +138,8 @@ public final class SavedBatches {
     if (!spanAttributes.equals(AttributeSchedule.NONE)) {
       spanAttributes.writeTo(checkpoint.begin(Checkpoint.Item.ATTRIBUTES));
     }
-    senders.writeTo(checkpoint, format);
-    sessions.writeSessionsTo(checkpoint, format);
+    senders.writeTo(checkpoint);
+    sessions.writeSessionsTo(checkpoint);
     return checkpoint.finish();
   }
 

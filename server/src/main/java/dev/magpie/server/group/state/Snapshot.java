@@ -79,7 +79,7 @@ public record Snapshot(DurableMark mark, byte[] bytes) {
     if (!state.isWorthASnapshot()) {
       return Optional.empty();
     }
-    List<byte[]> sessions = state.saved().checkpoint(state.format());
+    List<byte[]> sessions = state.saved().checkpoint();
     byte[] sinceSeal = state.senders().sinceSeal();
     Map<Long, NameList> lists = new TreeMap<>();
     state.lists().all().forEach(live -> lists.put(live.list().id(), live.list()));

@@ -9,7 +9,6 @@ import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
-import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Futures;
@@ -120,10 +119,6 @@ public final class Queries {
       @Nullable List<String> by,
       BiFunction<QueryRun.Covered, Scanned, T> toAnswer) {
     WindowRuns.checkStart(from, context.layout());
-    if (context.format() < Version.LABELS_SINCE && (by != null || !filter.where().isEmpty())) {
-      // A node of 0.5 would heed neither.
-      throw Refusal.conflict("breakdowns and where need magpie upgrade --finalize first");
-    }
     Loans.Loan loan = foldLine.draw();
     if (!running.tryAcquire()) {
       loan.close();

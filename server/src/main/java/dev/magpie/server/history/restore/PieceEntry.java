@@ -8,7 +8,6 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Piece;
 import dev.magpie.protocol.Restore.Run;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.RangeSummary;
@@ -32,7 +31,7 @@ record PieceEntry(boolean results, long from, long windows, byte[] bytes) {
       if (piece.slice() != null) {
         entry = new PieceEntry(false, 0, 0, piece.slice());
       } else if (piece.summary() != null) {
-        entry = ofSummary(piece.summary(), context);
+        entry = ofSummary(piece.summary());
       } else if (piece.results() != null && !piece.results().isEmpty()) {
         List<String> results = piece.results().stream().map(String::valueOf).toList();
         entry = ofResults(results, PackedResults.pack(results), context);
@@ -57,7 +56,7 @@ record PieceEntry(boolean results, long from, long windows, byte[] bytes) {
               PackedResults.unpack(bytes).stream().map(json -> new String(json, UTF_8)).toList(),
               bytes,
               context)
-          : ofSummary(bytes, context);
+          : ofSummary(bytes);
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw damaged(e);
     }
@@ -94,14 +93,9 @@ record PieceEntry(boolean results, long from, long windows, byte[] bytes) {
                         rest -> Bytes.concat(Bytes.concat(some.toArray(byte[][]::new)), rest)));
   }
 
-  private static PieceEntry ofSummary(byte[] bytes, Context context) {
+  private static PieceEntry ofSummary(byte[] bytes) {
     SummaryWithViews piece = SummaryWithViews.fromBytes(bytes);
     RangeSummary summary = piece.summary();
-    if ((summary.recordsLateEvents() || piece.views() != null)
-        && context.format() < Version.LATE_EVENTS_SINCE) {
-      throw Refusal.conflict(
-          "this backup is of a later format; run magpie upgrade --finalize first");
-    }
     return new PieceEntry(false, summary.from(), summary.to() - summary.from() + 1, bytes);
   }
 

@@ -2,12 +2,9 @@ package dev.magpie.server.history.restore;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore;
-import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Piece;
 import dev.magpie.protocol.Restore.Plan;
 import dev.magpie.protocol.Restore.Run;
-import dev.magpie.protocol.StoredSummary.Shape;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Peers;
@@ -66,7 +63,6 @@ public final class Restores {
           "the backup has windows of %d ms, and this cluster of %d ms"
               .formatted(plan.windowMs(), windowMs));
     }
-    Shape own = Shape.of(context.settings());
     Run before = plan.runs().get(0);
     for (Run run : plan.runs()) {
       if (run.end() > context.firstWindow()) {
@@ -74,21 +70,10 @@ public final class Restores {
             "only windows before this cluster's first, %d, can be restored"
                 .formatted(context.firstWindow()));
       }
-      if (run.kind() != Kind.RESULTS
-          && !own.equals(plan.shape())
-          && context.format() < Version.RESTORED_MARKS_SINCE) {
-        throw Refusal.conflict(
-            "the backup's summaries (%s) differ from this cluster's (%s); run magpie upgrade --finalize first"
-                .formatted(plan.shape(), own));
-      }
       if (run.kind().compareTo(before.kind()) < 0) {
         throw Refusal.invalid("runs", "must list summaries, then results, and then history");
       }
       before = run;
-    }
-    if (!plan.cutShort().isEmpty() && context.format() < Version.RESTORED_MARKS_SINCE) {
-      throw Refusal.conflict(
-          "the old cluster counted events after this one began, which only a finalized cluster can record; run magpie upgrade --finalize first");
     }
     if (feed.latest() < context.firstWindow()) {
       throw Refusal.unavailable("this cluster has not published its first result yet");

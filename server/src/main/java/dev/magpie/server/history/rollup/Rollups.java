@@ -12,7 +12,6 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.StoredSummary;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LogStore;
@@ -164,9 +163,6 @@ public final class Rollups {
   /** For an answer that takes its counts from elsewhere. The merchant may be empty. */
   public CompletableFuture<RangeFacts.Stepped> facts(
       long from, long to, Step leastStep, String merchant) {
-    if (context.format() < Version.LABELS_SINCE) {
-      throw Refusal.conflict("breakdowns and where need magpie upgrade --finalize first");
-    }
     return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0))
         .thenApply(answer -> Json.read(answer.json(), RangeFacts.Stepped.class));
   }
@@ -189,16 +185,9 @@ public final class Rollups {
   /**
    * Where else the events with their own time in {@code [from, to]} count, up to the latest window.
    *
-   * @param findsAll for a reader that goes by their own time, and so needs every one. It is refused
-   *     until the upgrade is finalized, since a node of 0.5 would not heed that
+   * @param findsAll for a reader that goes by their own time, and so needs every one
    */
   public CompletableFuture<RedatedWindows> findRedated(long from, long to, boolean findsAll) {
-    if (context.format() < Version.LATE_EVENTS_SINCE) {
-      if (findsAll) {
-        throw Refusal.invalid("dated", "can be event only after magpie upgrade --finalize");
-      }
-      return completedFuture(RedatedWindows.UNKNOWN);
-    }
     if (findsAll) {
       return confirmIfOverdue().thenCompose(latest -> searchRedated(from, to, true));
     }

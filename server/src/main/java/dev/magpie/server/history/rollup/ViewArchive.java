@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.collect.Lists;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.StoredSummary;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LostEntries;
@@ -127,7 +126,7 @@ public final class ViewArchive {
   /** For a backup, which must not keep a gap that is about to be filled. */
   CompletableFuture<StoredSummary> addTo(StoredSummary answer) {
     byte[] summary = answer.summary();
-    if (summary == null || context.format() < Version.LABELS_SINCE) {
+    if (summary == null) {
       return completedFuture(answer);
     }
     WindowRuns span = spans.apply(answer.from(), answer.to());
@@ -144,9 +143,6 @@ public final class ViewArchive {
 
   /** Fails unless all windows below this one are stored in time. */
   private CompletableFuture<Stored> awaitStored(long below) {
-    if (context.format() < Version.LABELS_SINCE) {
-      return completedFuture(new Stored(below, Map.of()));
-    }
     return Retry.within(
         Archive.PATIENCE_MS,
         archive.loop(),

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
@@ -122,9 +121,6 @@ public final class ViewCatalog {
    * that one counts the same events, the earlier first window stays.
    */
   public CompletableFuture<List<Defined>> put(ViewDefinition wanted) {
-    if (context.format() < Version.LABELS_SINCE) {
-      throw Refusal.conflict("views and objectives need magpie upgrade --finalize first");
-    }
     List<View> views = Defined.of(wanted).views;
     return change(
         all -> {

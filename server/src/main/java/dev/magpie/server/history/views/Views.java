@@ -1,7 +1,6 @@
 package dev.magpie.server.history.views;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loans;
@@ -82,7 +81,7 @@ public final class Views {
   }
 
   private void watchForDefinitions() {
-    if (feed.viewsFrom() == ResultFeed.NO_VIEWS && context.format() >= Version.LABELS_SINCE) {
+    if (feed.viewsFrom() == ResultFeed.NO_VIEWS) {
       catalog.cached().thenRun(this::wantDefinedViews);
     }
   }

@@ -3,7 +3,6 @@ package dev.magpie.server.result.publish;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.Steps;
@@ -499,14 +498,15 @@ public final class Publisher {
 
   private CompletableFuture<Prepared> assessAndStore(
       WindowResult result, Contribution best, WindowPart root) {
-    RangeSummary summary = SummaryWriter.summaryOf(best, root.counts());
-    if (context.format() >= Version.LATE_EVENTS_SINCE) {
-      summary =
-          summary.withLateEvents(
-              root.late()
-                  .ofWindow(
-                      result.window(), layout.windowMs(), result.events(), result.redatedEvents()));
-    }
+    RangeSummary summary =
+        SummaryWriter.summaryOf(best, root.counts())
+            .withLateEvents(
+                root.late()
+                    .ofWindow(
+                        result.window(),
+                        layout.windowMs(),
+                        result.events(),
+                        result.redatedEvents()));
     long before = result.window() - 1;
     long justLate = root.late().late().within(before, before).total();
     return store(

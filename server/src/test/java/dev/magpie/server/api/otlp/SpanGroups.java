@@ -7,7 +7,6 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.group.senders.Laggard;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
@@ -108,7 +107,7 @@ public final class SpanGroups {
 
   void takeOver() {
     for (int i = 0; i < groups.length; i++) {
-      List<byte[]> checkpoint = groups[i].checkpoint(Version.FORMAT);
+      List<byte[]> checkpoint = groups[i].checkpoint();
       groups[i] = new SavedBatches(SETTINGS, budgetBytes);
       checkpoint.forEach(groups[i]::load);
     }

@@ -47,7 +47,7 @@ class SpanLabelsTest {
         .formatted(id, id % 2 * 2, attributes(attributes));
   }
 
-  private static Export read(LabelAttributes labelled, boolean finalized, String... spans) {
+  private static Export read(LabelAttributes labelled, String... spans) {
     String resource =
         attributes(
             "cloud.region stringValue 'eu'",
@@ -58,8 +58,7 @@ class SpanLabelsTest {
     String json =
         "{'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {%s}}]}"
             .formatted(String.join(",", spans), resource);
-    return Export.read(
-        Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), SCHEDULE, labelled, finalized);
+    return Export.read(Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), SCHEDULE, labelled);
   }
 
   private static String describe(Event event) {
@@ -75,7 +74,7 @@ class SpanLabelsTest {
 
   @Test
   void theRouteTheStatusAndTheVersionAreLabelsByDefault() {
-    Export export = read(LabelAttributes.DEFAULT, true, REFUND, CALL, span(0));
+    Export export = read(LabelAttributes.DEFAULT, REFUND, CALL, span(0));
 
     assertThat(eventsOf(export))
         .containsExactly(
@@ -90,7 +89,6 @@ class SpanLabelsTest {
     Export export =
         read(
             PAYMENTS,
-            true,
             span(2, "card.network stringValue 'visa'", "cents intValue 12900"),
             span(
                 4, "card.network boolValue true", "cents intValue 5", "currency stringValue 'EUR'"),
@@ -108,12 +106,11 @@ class SpanLabelsTest {
   @Test
   void aRetryCountsOnceWhateverLabelsItGetsAndItsNewNeighboursKeepTheirs() {
     SpanGroups groups = new SpanGroups(1_700_000_000_010L, 20 << 20);
-    Export early = read(LabelAttributes.DEFAULT, false, CALL, span(0));
+    Export early = read(LabelAttributes.NONE, CALL, span(0));
     groups.save(early);
-    groups.save(read(LabelAttributes.DEFAULT, true, CALL, REFUND, span(0)));
-    groups.save(read(PAYMENTS, true, REFUND, CALL, span(0)));
+    groups.save(read(LabelAttributes.DEFAULT, CALL, REFUND, span(0)));
+    groups.save(read(PAYMENTS, REFUND, CALL, span(0)));
 
-    assertThat(early.report().ignoredLabels()).isEqualTo(3);
     assertThat(groups.saved)
         .map(saved -> describe(saved.event()))
         .containsExactly(

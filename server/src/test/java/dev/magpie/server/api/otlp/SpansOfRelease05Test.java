@@ -11,7 +11,6 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -62,10 +61,12 @@ class SpansOfRelease05Test {
 
   @ParameterizedTest
   @EnumSource
-  void anOuterSpanIsDoubtfulIfItsInnerOneHasCountedWithoutDoubt(From from) {
+  void anOuterSpanDoesNotCountIfItsChildHasAndIsDoubtfulIfAnotherInnerSpanHas(From from) {
     takeOver(from);
 
-    assertThat(save(span(2, OUTER, ""))).containsExactly("of-resource?");
+    assertThat(save(span(2, OUTER, ""))).isEmpty();
+    String notItsParent = span(2, OUTER, "").replace("\"spanId\": \"01\"", "\"spanId\": \"09\"");
+    assertThat(save(notItsParent)).containsExactly("of-resource?");
   }
 
   @ParameterizedTest
@@ -93,21 +94,10 @@ class SpansOfRelease05Test {
   }
 
   @Test
-  void innerSpansThatANodeOfThatReleaseHasReadAreJudgedAlone() {
-    NewSpans judged = log.newSpansOf(group, batchOf(linesOf("read").get(0)), OPEN, 10);
-
-    assertThat(eventsOf(judged.batch())).containsExactly("own?");
-    assertThat(Omission.of(requireNonNull(judged.rejection()))).isEqualTo(Omission.NESTED);
-  }
-
-  @Test
-  void marksForPairingAreLoggedOnlyWhileThatReleaseMayTakeOver() {
+  void marksForPairingAreNotLogged() {
     Batch batch = read(span(7, INNER, "m"));
 
-    assertThat(requireNonNull(log.newSpansOf(group, batch, OPEN, 10).batch()).spans().marks())
-        .map(SpanIds.Mark::use)
-        .contains(SpanIds.Use.DETAIL, SpanIds.Use.KEEP_OUTER, SpanIds.Use.KEEP);
-    assertThat(requireNonNull(log.newSpansOf(group, batch, OPEN, 11).batch()).spans().marks())
+    assertThat(requireNonNull(log.newSpansOf(group, batch, OPEN).batch()).spans().marks())
         .isEmpty();
   }
 
@@ -117,7 +107,7 @@ class SpansOfRelease05Test {
       load(linesOf("checkpoint").stream().map(line -> HexFormat.of().parseHex(line[1])).toList());
     }
     if (from == From.OUR_CHECKPOINT_OF_IT) {
-      load(group.checkpoint(Version.FORMAT));
+      load(group.checkpoint());
     }
   }
 

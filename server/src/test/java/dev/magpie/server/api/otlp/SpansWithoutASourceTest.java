@@ -9,7 +9,6 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -113,7 +112,7 @@ class SpansWithoutASourceTest {
   private void sealAndRestore() {
     group.age(++window, false);
     SavedBatches restored = new SavedBatches(SETTINGS, BUDGET_BYTES);
-    group.checkpoint(Version.FORMAT).forEach(restored::load);
+    group.checkpoint().forEach(restored::load);
     assertThat(restored.heapBytes()).isEqualTo(group.heapBytes());
     group = restored;
   }

@@ -53,7 +53,7 @@ class ShortfallsTest {
             ImmutableRangeSet.of());
     GroupEntry checkpoint =
         new GroupEntry(
-            Version.PREVIOUS_FORMAT,
+            Version.OLDEST_ENTRY_FORMAT,
             GroupEntry.Kind.CHECKPOINT_END,
             new OpenWindows(1, 2),
             1,
@@ -63,7 +63,7 @@ class ShortfallsTest {
             0,
             behind,
             NewLimits.NONE,
-            state.saved().checkpoint(Version.PREVIOUS_FORMAT));
+            state.saved().checkpoint());
     new Replayer(state, 0).apply(checkpoint, -1);
 
     new Shortfalls(context, state, null, null, null, null);

@@ -5,7 +5,6 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.retention.Stamp;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 
 /** Makes entries without a group's state. */
@@ -23,13 +22,18 @@ public final class Entries {
         format,
         GroupEntry.Kind.BATCHES,
         open,
-        format == Version.FORMAT
+        format > 10
             ? BatchItems.of(batches, lists, regions, new ArrayList<>())
-            : BatchItems.ofFormat10(batches, new LinkedHashMap<>()));
+            : Format10Writer.itemsOf(batches));
   }
 
   public static GroupEntry stating(OpenWindows open, LiveLists lists) {
     return entry(Version.FORMAT, GroupEntry.Kind.LISTS, open, lists.toItems());
+  }
+
+  /** The first entry of a log that 0.5.0 began, for window 0. */
+  public static GroupEntry firstSealOfFormat10(List<byte[]> checkpoint) {
+    return entry(10, GroupEntry.Kind.CHECKPOINT_END, new OpenWindows(0, 1), checkpoint);
   }
 
   private static GroupEntry entry(

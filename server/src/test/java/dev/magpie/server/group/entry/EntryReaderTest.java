@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Unless a test says otherwise, its batches come in all forms and go through both formats. */
+/** Unless a test says otherwise, its batches come in all forms and go through all formats. */
 class EntryReaderTest {
   private static final OpenWindows OPEN = new OpenWindows(0, 1);
   private static final NameList LIST =
@@ -112,7 +112,7 @@ class EntryReaderTest {
   private void assertApart(String name, String other) {
     if (!other.isEmpty()) {
       Batch batch = Batch.of(new BatchId("s", "t", 0), List.of(eventOf(name), eventOf(other)));
-      for (int format = Version.PREVIOUS_FORMAT; format <= Version.FORMAT; format++) {
+      for (int format = Version.OLDEST_ENTRY_FORMAT; format <= Version.FORMAT; format++) {
         assertThat(rowsOf(Entries.of(format, OPEN, List.of(batch), LiveLists.NONE)))
             .containsExactly(batch.bytes());
       }
@@ -205,8 +205,8 @@ class EntryReaderTest {
   }
 
   private void assertComeBack(List<Batch> batches) {
-    for (int format = Version.PREVIOUS_FORMAT; format <= Version.FORMAT; format++) {
-      LiveLists lists = format == Version.FORMAT && random.nextBoolean() ? LISTS : LiveLists.NONE;
+    for (int format = Version.OLDEST_ENTRY_FORMAT; format <= Version.FORMAT; format++) {
+      LiveLists lists = format > 10 && random.nextBoolean() ? LISTS : LiveLists.NONE;
       List<Batch> sent = batches.stream().map(rows -> inAnyForm(rows, lists.newestOf(""))).toList();
       reader.pass(GroupEntry.parse(Entries.stating(OPEN, lists).toBytes()));
       GroupEntry entry = GroupEntry.parse(Entries.of(format, OPEN, sent, lists).toBytes());

@@ -80,7 +80,7 @@ class GroupEntryTest {
 
   private static GroupEntry entryOf(byte[]... items) {
     return new GroupEntry(
-        Version.PREVIOUS_FORMAT,
+        Version.OLDEST_ENTRY_FORMAT,
         GroupEntry.Kind.CHECKPOINT_END,
         new OpenWindows(7, 8),
         8,

@@ -10,7 +10,6 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import dev.magpie.server.group.state.SavedBatches;
@@ -97,7 +96,7 @@ class SessionMemoryTest {
   private void assertWithinBudget() {
     long counted = memory.heapBytes();
     long retained = GraphLayout.parseInstance(memory).totalSize();
-    List<byte[]> checkpoint = memory.checkpoint(Version.FORMAT);
+    List<byte[]> checkpoint = memory.checkpoint();
     SavedBatches loaded = new SavedBatches(SETTINGS, BUDGET_BYTES);
     checkpoint.forEach(loaded::load);
     long real =

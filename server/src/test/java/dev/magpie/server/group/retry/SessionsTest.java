@@ -19,7 +19,6 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import dev.magpie.server.group.entry.Entries;
@@ -471,7 +470,7 @@ class SessionsTest {
       }
       pass(80);
     }
-    return memory.checkpoint(Version.FORMAT).stream().map(HexFormat.of()::formatHex).toList();
+    return memory.checkpoint().stream().map(HexFormat.of()::formatHex).toList();
   }
 
   @ParameterizedTest
@@ -663,13 +662,10 @@ class SessionsTest {
         List.of(batch("s", 5, 2, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 2, 10));
     entry.forEach(batch -> memory.sessions().add(batch, OPEN));
 
-    assertThat(hexOf(Entries.of(Version.PREVIOUS_FORMAT, OPEN, entry, LiveLists.NONE).items()))
+    assertThat(hexOf(Entries.of(10, OPEN, entry, LiveLists.NONE).items()))
         .isEqualTo(
             "18056170692d310173056170692d310173056170692d310173 28050301c0fc150000a88415be0000060600021f70d9b2c0a23300070501c0a23300001f70d9b20000 020172 03010001 016d  010102030000000000000000 0100c0fc150001000000010100809f490001000000010000000000000000");
-    assertThat(hexOf(memory.checkpoint(Version.PREVIOUS_FORMAT)))
-        .isEqualTo(
-            "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20001140201010a10");
-    assertThat(hexOf(memory.checkpoint(Version.FORMAT)))
+    assertThat(hexOf(memory.checkpoint()))
         .isEqualTo(
             "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20003140201010a10000000010204000600");
   }
@@ -688,7 +684,7 @@ class SessionsTest {
   @Test
   void aFullTableRefusesNewSessionsAndKeepsTheOld() {
     fill(i -> firstBatchOf("source-" + i, i == 7 ? "s" : "s".repeat(100)), Reason.SESSIONS_FULL);
-    assertThat(memory.checkpoint(Version.FORMAT)).hasSizeGreaterThan(1);
+    assertThat(memory.checkpoint()).hasSizeGreaterThan(1);
     reload();
 
     assertRefused(() -> memory.checkRoom(batch("new", 0, 0, 10), OPEN), Reason.SESSIONS_FULL);
@@ -784,9 +780,7 @@ class SessionsTest {
       }
     }
 
-    assertThat(memory.checkpoint(Version.FORMAT))
-        .singleElement()
-        .matches(part -> part.length < 375 * 65);
+    assertThat(memory.checkpoint()).singleElement().matches(part -> part.length < 375 * 65);
   }
 
   @Test
@@ -935,8 +929,7 @@ class SessionsTest {
     // Each source has a share, so it takes ever more of them to fill the table.
     IntFunction<Batch> spans = i -> export(random, "api-" + (i < 600_000 ? i / 200 : i), 0);
     assertThat(fill(spans, Reason.EXPORTS_FULL)).isGreaterThan(600_000);
-    assertThat(memory.checkpoint(Version.FORMAT))
-        .allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
+    assertThat(memory.checkpoint()).allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
     reload();
 
     assertRefused(() -> memory.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
@@ -960,7 +953,7 @@ class SessionsTest {
       log.add(table, sent.get(window), new OpenWindows(window, window + 1));
       table.age(window + 1, false);
       if (window % 7 == 0) {
-        List<byte[]> parts = table.checkpoint(Version.FORMAT);
+        List<byte[]> parts = table.checkpoint();
         table = new SavedBatches(settings, budgetBytes);
         parts.forEach(table::load);
       }
@@ -1022,7 +1015,7 @@ class SessionsTest {
 
     search.skipLost(search.missing().first());
 
-    NewSpans judged = memory.spans().judge(retry, search, OPEN, 10);
+    NewSpans judged = memory.spans().judge(retry, search, OPEN);
     assertThat(requireNonNull(judged.batch()).earliestMs()).isEqualTo(10 * WINDOW_MS);
     assertThat(requireNonNull(judged.rejection()).reason()).isEqualTo(Reason.TOO_OLD);
   }
@@ -1363,7 +1356,7 @@ class SessionsTest {
 
   private void reload() {
     SavedBatches loaded = new SavedBatches(settings, budgetBytes);
-    memory.checkpoint(Version.FORMAT).forEach(loaded::load);
+    memory.checkpoint().forEach(loaded::load);
     memory = loaded;
   }
 

@@ -11,7 +11,6 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.group.state.SavedBatches;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +136,7 @@ class SpooledSessionsTest {
 
   private void reload() {
     SavedBatches loaded = new SavedBatches(SETTINGS, budgetBytes);
-    memory.checkpoint(Version.FORMAT).forEach(loaded::load);
+    memory.checkpoint().forEach(loaded::load);
     memory = loaded;
   }
 

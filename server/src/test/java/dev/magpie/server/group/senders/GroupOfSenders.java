@@ -8,6 +8,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.group.state.SavedBatches;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -82,8 +83,16 @@ final class GroupOfSenders {
     memory.age(++window, false);
   }
 
-  void reload(int format) {
-    List<byte[]> checkpoint = memory.checkpoint(format);
+  void reload() {
+    load(memory.checkpoint());
+  }
+
+  /** Takes a checkpoint in hex, as it was stored in format 10. */
+  void loadFormat10(String hex) {
+    load(List.of(HexFormat.of().parseHex(hex.replace("\n", ""))));
+  }
+
+  private void load(List<byte[]> checkpoint) {
     memory = new SavedBatches(SETTINGS, BUDGET_BYTES);
     checkpoint.forEach(memory::load);
   }

@@ -6,7 +6,6 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -48,7 +47,7 @@ class SenderProgressTest {
         sendSecond(i);
       }
       if (i == lateAfter) {
-        group.reload(Version.FORMAT);
+        group.reload();
         group.save(group.batchOf(5, 5000, 6000).withWatermark(group.timeOf(6000)), i * 1000L);
       }
     }
@@ -84,7 +83,7 @@ class SenderProgressTest {
     group.eventsOf(33_000, 50_000).forEach(events::add);
     Batch last = Batch.parse(events.toBytes(new BatchId("api", "s", 3), settled ? 3 : 1));
     group.save(last.withWatermark(Long.MAX_VALUE), 50_000);
-    group.reload(Version.FORMAT);
+    group.reload();
 
     assertThat(unaffirmedOf(6)).containsExactly(false, true, true, true, false, false);
     assertThat(group.memory.senders().awaited(group.window + 4).late()).isEqualTo(!settled);
@@ -94,7 +93,10 @@ class SenderProgressTest {
   void aCheckpointOfFormat10KeepsAMissingBatch() {
     group.send(0, 0, 15_000);
     group.send(2, 22_000, 29_000);
-    group.reload(Version.PREVIOUS_FORMAT);
+    group.loadFormat10(
+"""
+050000060000010080080200036170690173000003be8fe404000200349d40c7000202f168850001
+d40f9811010002001401""");
     group.send(3, 29_000, 40_000);
     assertThat(unaffirmedOf(4)).containsExactly(false, true, true, false);
 
@@ -110,7 +112,7 @@ class SenderProgressTest {
       Batch batch = group.batchOf(i, i * 1000L - lagMs, (i + 1) * 1000L - lagMs);
       group.save(batch.withWatermark(group.timeOf((i + 1) * 1000L)), (i + 1) * 1000L);
     }
-    group.reload(Version.FORMAT);
+    group.reload();
 
     assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 9 * Math.min(100, lagMs / 10)));
     group.seal();
@@ -121,7 +123,7 @@ class SenderProgressTest {
   @Test
   void aBacklogAddsToTheWeightOfASessionThatIsBehindAndOfNoOther() {
     group.save(group.batchOf(0, 0, 100).withWatermark(group.timeOf(100)).withBacklog(5000), 9000);
-    group.reload(Version.FORMAT);
+    group.reload();
     assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 5010L));
     group.seal();
     assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 5010L));
@@ -142,7 +144,7 @@ class SenderProgressTest {
     group.save(surge.withBacklog(5000), 13_000);
     Batch last = group.batchOf(2, 12_000, lastStated > 0 ? 12_100 : 13_000);
     group.save(last.withWatermark(last.latestMs()).withBacklog(lastStated), 14_000);
-    group.reload(Version.FORMAT);
+    group.reload();
     assertThat(group.unaffirmed()).isEmpty();
 
     group.seal();
@@ -157,7 +159,7 @@ class SenderProgressTest {
   void withoutWatermarksAGapTouchesTheWindowsOfTheBatchesAroundIt() {
     group.save(group.batchOf(0, 11_000, 12_000), 12_000);
     group.save(group.batchOf(2, 21_000, 22_000), 22_000);
-    group.reload(Version.FORMAT);
+    group.reload();
     assertThat(unaffirmedOf(4)).containsExactly(false, true, true, false);
 
     group.save(group.batchOf(1, 12_000, 21_000), 23_000);
@@ -167,7 +169,7 @@ class SenderProgressTest {
   @Test
   void withoutWatermarksAsManyEventsAreUnaffirmedAsHaveJustComeLate() {
     group.save(group.batchOf(0, -3000, 1000), 1000);
-    group.reload(Version.FORMAT);
+    group.reload();
     group.save(group.batchOf(1, 1000, 9000), 9000);
     assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 300L));
 
@@ -197,7 +199,7 @@ class SenderProgressTest {
       Batch batch = group.batchOf(i, i * 1000L, (i + 1) * 1000L);
       group.save(batch.withWatermark(group.timeOf((i + 1) * 1000L)), 80_000);
       sent.add(i);
-      group.reload(Version.FORMAT);
+      group.reload();
       List<Boolean> unaffirmed = unaffirmedOf(8);
       for (int window = 0; window < 8; window++) {
         boolean complete = IntStream.range(10 * window, 10 * window + 10).allMatch(sent::contains);

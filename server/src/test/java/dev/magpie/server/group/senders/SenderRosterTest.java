@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.Version;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,8 +229,8 @@ class SenderRosterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Version.PREVIOUS_FORMAT, Version.FORMAT})
-  void theNextOwnerKnowsTheSame(int format) {
+  @ValueSource(booleans = {true, false})
+  void theNextOwnerKnowsTheSame(boolean inFormat10) {
     group.export("exporter", 0, 10_000);
     group.save(Batch.of(new BatchId("http", "one", 0), group.eventsOf(0, 1000)), 1000);
     group.save(Batch.of(new BatchId("http", "two", 0), group.eventsOf(0, 2000)), 2000);
@@ -241,7 +240,19 @@ class SenderRosterTest {
       group.seal();
     }
     Map<String, Long> before = group.unaffirmed();
-    group.reload(format);
+    if (inFormat10) {
+      group.loadFormat10(
+"""
+0500000600001a086578706f7274657200a8e4e704c88fe404c88fe404000300000000e807e807e8
+0700a0f6c50914e807904e00e0d403a0f6c509a0f6c50900000100000000001a036170690173a0ba
+e804c0e5e404c0e5e404000300000000f403f403f40300a0f6c50900f403904e00e0d403a0f6c509
+a0f6c50900000100000000001a046874747000a8e4e704c88fe404c88fe404000300000000ac02ac
+02ac0200a0f9c40914ac02904e00e0d403a0f9c409a0f9c409000001000000000001008008020003
+6170690173000001fed3e204030100ab433d560000020004687474700374776f000001c6bce20403
+0100a456b3cd000002000468747470036f6e65000001deb4e20403010045aa2af40000""");
+    } else {
+      group.reload();
+    }
 
     assertThat(group.unaffirmed()).isEqualTo(before).containsOnlyKeys("exporter", "http", "api");
     assertThat(windowsUnaffirmed(() -> {})).isEqualTo(7);

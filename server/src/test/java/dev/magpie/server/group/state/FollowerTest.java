@@ -120,7 +120,7 @@ class FollowerTest {
     assertThat(state.recordedFrom()).isEqualTo(1);
 
     SavedBatches reloaded = new SavedBatches(settings, 1 << 20);
-    state.saved().checkpoint(Version.FORMAT).forEach(reloaded::load);
+    state.saved().checkpoint().forEach(reloaded::load);
     assertThatThrownBy(() -> assignmentOf(reloaded, "lost")).hasMessageContaining("too old");
   }
 

@@ -19,6 +19,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.group.Directories;
+import dev.magpie.server.group.entry.Entries;
 import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LiveList;
@@ -41,8 +42,7 @@ class LoggedListsTest {
   private final List<byte[]> log = new ArrayList<>();
   private long window;
   private long sequence;
-  private int format = Version.FORMAT;
-  private final GroupState owner = newState(0);
+  private GroupState owner = newState(0);
 
   @Test
   void whereverALogEndsItsReplayHasTheOwnersListsAndMakesTheSamePart() {
@@ -97,33 +97,34 @@ class LoggedListsTest {
   }
 
   @Test
-  void aLogTakesForm6ButNoListUntilItsFirstSealAfterFinalizing() {
-    LiveLists lists = new LiveLists(List.of(listOf(1)));
-    format = Version.PREVIOUS_FORMAT;
-    seal(0, true);
-    format = Version.FORMAT;
+  void aLogOfFormat10TakesForm6AndListsAtOnceAndTheNewestFormatAtItsNextSeal() {
+    takeOverALogOfFormat10();
     save(NameList.NONE, true);
-    assertThat(GroupEntry.parseHead(log.get(log.size() - 1)).format())
-        .isEqualTo(Version.PREVIOUS_FORMAT);
-    assertThat(owner.canLog(lists)).isFalse();
-
-    seal(1, true);
+    LiveLists lists = new LiveLists(List.of(listOf(1)));
     assertThat(owner.canLog(lists)).isTrue();
     append(owner.changeLists(lists));
     save(lists.newestOf(""), false);
-    seal(2, true);
+    assertThat(log)
+        .map(entry -> GroupEntry.parseHead(entry).format())
+        .containsExactly(10, 10, 11, 11, 11);
 
-    // That window has entries of both formats.
-    assertThat(replayFrom(1).release(1).seal().toBytes())
-        .isEqualTo(owner.release(1).seal().toBytes());
+    seal(1, true);
+
+    assertThat(GroupEntry.parseHead(log.get(log.size() - 1)).format()).isEqualTo(Version.FORMAT);
+    assertThat(replayFrom(0).release(0).seal().toBytes())
+        .isEqualTo(owner.release(0).seal().toBytes());
+  }
+
+  private void takeOverALogOfFormat10() {
+    append(Entries.firstSealOfFormat10(owner.saved().checkpoint()));
+    Batch old = Batch.of(new BatchId("api", "old", 0), List.of(new Event(1, "m1", "r1", 2)));
+    append(Entries.of(10, new OpenWindows(0, 1), List.of(old), LiveLists.NONE));
+    owner = replayFrom(0);
   }
 
   @Test
-  void labelsAreKeptBeforeTheFirstSealAfterFinalizing() {
-    format = Version.PREVIOUS_FORMAT;
-    seal(0, true);
-    save(NameList.NONE, false);
-    format = Version.FORMAT;
+  void labelsAreKeptBeforeTheFirstSealInALogOfFormat10() {
+    takeOverALogOfFormat10();
     Labels labels = Labels.of(Map.of("v", "42"));
     Event event = new Event(1, "m", "eu", 2).describedBy(labels, new Amount(129, "USD"));
     Batch batch = Batch.of(new BatchId("api", "json", 0), List.of(event));
@@ -209,7 +210,7 @@ class LoggedListsTest {
             0,
             Directories.empty(),
             null,
-            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> format),
+            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> Version.FORMAT),
             () -> window * WINDOW_MS,
             Runnable::run,
             new HeapShares(2L << 30));

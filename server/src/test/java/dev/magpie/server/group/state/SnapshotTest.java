@@ -18,6 +18,7 @@ import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.group.Directories;
+import dev.magpie.server.group.entry.Entries;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LiveList;
 import dev.magpie.server.group.entry.LiveLists;
@@ -48,7 +49,6 @@ class SnapshotTest {
   private final Map<String, Long> sequences = new HashMap<>();
   private long nowMs;
   private long listId;
-  private int format = Version.FORMAT;
   private GroupState owner = newState();
 
   static LongStream seeds() {
@@ -126,10 +126,11 @@ class SnapshotTest {
   }
 
   @Test
-  void thereIsNoneWithoutRoomOrOfALogInThePreviousFormat() {
-    format = Version.PREVIOUS_FORMAT;
-    seal(0);
-    format = Version.FORMAT;
+  void thereIsNoneWithoutRoomOrOfALogInFormat10() {
+    append(Entries.firstSealOfFormat10(owner.saved().checkpoint()));
+    Replayer replayer = new Replayer(newState(), 0);
+    replayer.apply(GroupEntry.parse(log.get(0)), -1);
+    owner = replayer.finish();
     assertThat(Snapshot.write(owner, log.size(), size -> true)).isEmpty();
 
     seal(1);
@@ -148,7 +149,7 @@ class SnapshotTest {
     facts.add(state.senders().unaffirmed(oldest));
     facts.add(state.senders().awaited(oldest));
     facts.add(hex(state.senders().sinceSeal()));
-    state.saved().checkpoint(format).forEach(part -> facts.add(hex(part)));
+    state.saved().checkpoint().forEach(part -> facts.add(hex(part)));
     return facts;
   }
 
@@ -252,7 +253,7 @@ class SnapshotTest {
             0,
             Directories.empty(),
             null,
-            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> format),
+            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> Version.FORMAT),
             () -> nowMs,
             Runnable::run,
             new HeapShares(2L << 30));
