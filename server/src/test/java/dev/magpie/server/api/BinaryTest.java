@@ -69,7 +69,9 @@ class BinaryTest extends ServedApi {
       at += cut;
     }
     assertThat(read(socket))
-        .isEqualTo(new Reply.Greeting(10_000, List.of(OTHER_NODE), 0, MemoryBackend.CLUSTER, 0));
+        .isEqualTo(
+            new Reply.Greeting(
+                10_000, List.of(OTHER_NODE), 0, MemoryBackend.CLUSTER, 0, Batch.CODED_FORM));
     for (int i = 0; i < 200; i++) {
       Reply.Saved saved = (Reply.Saved) read(socket);
       Batch batch = backend.received.take();

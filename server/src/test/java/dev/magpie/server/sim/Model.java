@@ -20,7 +20,6 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.RangeSummary;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -525,19 +524,6 @@ final class Model {
         Promise.SAVED_ONCE,
         () -> "an item of " + size + " bytes, unpacked to " + item.length + ", is unreadable");
     return item;
-  }
-
-  private static ByteBuffer digitsIn(ByteSource in, byte[] bytes) {
-    byte[] text = new byte[in.hasMore() ? 16 * in.count() : 0];
-    for (int at = 0, from = in.skip(text.length / 2); at < text.length; at++) {
-      int value = bytes[from + at / 16 * 8 + at % 8] >> (at % 16 < 8 ? 0 : 4) & 15;
-      text[at] = (byte) Character.forDigit(value, 16);
-    }
-    while (in.hasMore()) {
-      int word = (int) in.unsigned();
-      System.arraycopy(bytes, in.skip(8), text, 8 * word, 8);
-    }
-    return ByteBuffer.wrap(text);
   }
 
   private List<Piece> codedPiecesIn(List<byte[]> items, Group group) {

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.ViewDefinition;
-import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -40,7 +39,6 @@ public final class ViewCatalog {
     }
   }
 
-  private final Context context;
   private final Documents documents;
   private final Loop loop;
   private final SharedQuestion<List<Defined>> latest;
@@ -49,8 +47,7 @@ public final class ViewCatalog {
   private volatile boolean hasRead;
   private int knownVersion = Documents.ABSENT;
 
-  ViewCatalog(Context context, Documents documents, Loop loop) {
-    this.context = context;
+  ViewCatalog(Documents documents, Loop loop) {
     this.documents = documents;
     this.loop = loop;
     this.latest =

@@ -44,7 +44,7 @@ public final class Views {
       Loans loans) {
     this.context = context;
     this.feed = feed;
-    this.catalog = new ViewCatalog(context, documents, loop);
+    this.catalog = new ViewCatalog(documents, loop);
     ViewParts parts = new ViewParts(context, groups, threads, loans);
     this.fold = new ViewFold(context, loop, feed, groups, catalog, parts);
     this.archive = rollups.views();

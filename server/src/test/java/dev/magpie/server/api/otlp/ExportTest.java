@@ -173,7 +173,7 @@ class ExportTest {
   void aSpanWhoseLocalParentIsNotInTheExportCounts() {
     Export export = read(span(3, "inner", under(2, LOCAL)), span(2, "outer", under(1, LOCAL)));
 
-    assertThat(merchantsOf(export)).containsExactly("outer", "inner");
+    assertThat(merchantsOf(export)).containsExactly("inner", "outer");
     assertThat(export.report().withLocalParent()).isEqualTo(2);
   }
 
@@ -321,7 +321,7 @@ class ExportTest {
   void spansThatAreEachOthersParentsBothCountAndOneIsSure() {
     Export export = read(span(2, "a", under(1, UNSTATED)), span(1, "b", under(2, UNSTATED)));
 
-    assertThat(merchantsOf(export)).containsExactly("b", "a");
+    assertThat(merchantsOf(export)).containsExactly("a", "b");
     assertThat(export.report().nestedWithoutFlags()).isOne();
   }
 
