@@ -21,6 +21,8 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +32,10 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
@@ -155,6 +159,39 @@ class SocketLinkTest implements Host.Guest {
       assertThat(heard.take()).asString().contains("SSLHandshakeException");
       connect(node.url().replace("127.0.0.1", "localhost"), trusting);
       assertThat(heard.take()).asString().contains("SSLHandshakeException");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallGivesUpOnANodeThatStopsReadingItsBody(boolean withTls) throws Exception {
+    ServerSocketFactory factory = withTls ? secured : ServerSocketFactory.getDefault();
+    Queue<Socket> accepted = new ConcurrentLinkedQueue<>();
+    try (ServerSocket paused = factory.createServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      new Thread(() -> readOneByteOfEach(paused, accepted)).start();
+      String scheme = withTls ? "https" : "http";
+      NodeApi node = new NodeApi(URI.create(scheme + "://127.0.0.1:" + paused.getLocalPort()), 200);
+      Keyring.put(node.url(), trusting);
+
+      assertThatThrownBy(() -> node.send("POST", "/v1/events", new byte[16 << 20]))
+          .isInstanceOf(IOException.class)
+          .hasMessageStartingWith("no answer from");
+    } finally {
+      for (Socket socket : accepted) {
+        socket.close();
+      }
+    }
+  }
+
+  private static void readOneByteOfEach(ServerSocket listener, Queue<Socket> accepted) {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        accepted.add(socket);
+        socket.getInputStream().skipNBytes(1);
+      }
+    } catch (IOException closed) {
+      // The test has ended.
     }
   }
 

@@ -12,11 +12,12 @@ import java.util.stream.Collectors;
 public record LabelAttributes(List<Source> labels, String amount, String unit) {
   public static final LabelAttributes NONE = new LabelAttributes(List.of(), "", "");
 
-  /** The second status is that of OpenTelemetry's conventions before version 1.21. */
+  /** OpenTelemetry's conventions have renamed the status of HTTP once, and that of RPC twice. */
   public static final LabelAttributes DEFAULT =
       parse(
           "endpoint=http.route, status=http.response.status_code, status=http.status_code,"
-              + " status=rpc.grpc.status_code, version=service.version",
+              + " status=rpc.grpc.status_code, status=rpc.response.status_code, status=rpc.status_code,"
+              + " version=service.version",
           "",
           "");
 

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ public final class Labels implements Comparable<Labels> {
   private static final Hasher64 HASH = Hashing.komihash5_0();
   public static final Labels NONE = new Labels(new byte[1]);
 
+  private static final Pattern FLOAT =
+      Pattern.compile("-?\\d{1,20}\\.\\d{1,20}([eE][+-]?\\d{1,2})?");
   private static final String FIELD = "labels";
   static final String KEY_FORM = "[a-z][a-z0-9_]{0,31}";
 
@@ -92,7 +96,9 @@ public final class Labels implements Comparable<Labels> {
       String key = label.getKey();
       Object value = label.getValue();
       String text =
-          value instanceof CharSequence || value instanceof Number ? value.toString() : "";
+          value instanceof Number
+              ? textOfNumber(value.toString())
+              : value instanceof CharSequence ? value.toString() : "";
       if (key == null || !isKey(key)) {
         ignored.accept(fault(key, "must have a key of the form " + KEY_FORM));
       } else if (!Names.isValid(text)) {
@@ -114,6 +120,18 @@ public final class Labels implements Comparable<Labels> {
       }
     }
     return of(joined, end);
+  }
+
+  /**
+   * A whole number is one value however it is written, as 402, 402.0 or 4.02E2. Many languages make
+   * a float of it by themselves. Any other number keeps its text.
+   */
+  public static String textOfNumber(String written) {
+    if (written.indexOf('.') < 0 || !FLOAT.matcher(written).matches()) {
+      return written;
+    }
+    BigDecimal number = new BigDecimal(written).stripTrailingZeros();
+    return number.scale() <= 0 ? number.toPlainString() : written;
   }
 
   public static Refusal tooMany(String key) {

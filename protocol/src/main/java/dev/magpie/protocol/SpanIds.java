@@ -44,8 +44,8 @@ public final class SpanIds {
   public static final SpanIds NONE = new SpanIds(new byte[0]);
 
   /**
-   * What a group does with a mark. All but {@link #TRACE} served the pairing of nested spans, which
-   * ended with 0.5. The order is stored.
+   * What a group does with a mark. All but {@link #TRACE} and {@link #NESTING} served the pairing
+   * of nested spans, which ended with 0.5. The order is stored.
    */
   public enum Use {
     /**
@@ -74,7 +74,9 @@ public final class SpanIds {
     /** Without a time, it names a span that an arbiter has judged. */
     ARBITRATED,
     /** Names a server span that lacks a name, which a held span may lend it. Since format 10. */
-    NAMELESS;
+    NAMELESS,
+    /** Holds a {@link Nesting}, and is its span's last. Since format 12. */
+    NESTING;
 
     public boolean seeks() {
       return this == SEEK_OUTER || this == SEEK_INNER;
@@ -197,9 +199,27 @@ public final class SpanIds {
     return hasInnerMarks;
   }
 
-  /** Whether it has any mark but those that name traces. */
   public boolean hasPairingMarks() {
-    return IntStream.range(0, records).anyMatch(at -> useOf(at) != null && useOf(at) != Use.TRACE);
+    return IntStream.range(0, records)
+        .mapToObj(this::useOf)
+        .anyMatch(use -> use != null && use != Use.TRACE && use != Use.NESTING);
+  }
+
+  /** Null unless the span may be an inner one, or its export shows its process to nest. */
+  public @Nullable Nesting nestingOf(int span) {
+    int record = endOf(span) - 1;
+    return useOf(record) == Use.NESTING ? Nesting.at(this, record) : null;
+  }
+
+  /** For ids as an export gives them. */
+  public SpanIds without(Use use) {
+    ByteSink kept = new ByteSink(bytes.length);
+    for (int record = 0; record < records; record++) {
+      if (useOf(record) != use) {
+        kept.raw(bytes, record * BYTES_EACH, BYTES_EACH);
+      }
+    }
+    return new SpanIds(kept.toBytes());
   }
 
   public long timeMs(int span) {

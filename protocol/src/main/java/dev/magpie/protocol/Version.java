@@ -40,5 +40,8 @@ public final class Version {
   /** A group remembers the sessions that may have a spool for longer. */
   public static final int SPOOLS_SINCE = 11;
 
+  /** A group remembers the processes that nest server spans without flags. */
+  public static final int NESTING_SINCE = 12;
+
   private Version() {}
 }

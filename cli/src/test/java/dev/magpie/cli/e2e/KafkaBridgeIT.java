@@ -11,9 +11,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.bridge.Counts;
 import dev.magpie.cli.e2e.LossyProxy.Fate;
 import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
@@ -245,7 +247,34 @@ class KafkaBridgeIT {
         producer.send(new ProducerRecord<>(TOPIC, jsonOf(expected.get(i))));
       }
     }
-    // A plan spans them all, however the consumer happens to fetch them.
+    sendAllInOnePlan();
+
+    assertSavedOnce();
+  }
+
+  @Test
+  void aBacklogWhoseLabelsFillSeveralBatchesKeepsThemAndItsAmounts() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    try (Producer<String, String> producer = broker.producer(Map.of())) {
+      for (int i = 0; i < 5000; i++) {
+        String id = "%0120d".formatted(i);
+        Labels labels = Labels.of(Map.of("a", id, "b", id, "c", id, "d", id));
+        expected.add(nextEvent().describedBy(labels, new Amount(100, "USD")));
+        producer.send(new ProducerRecord<>(TOPIC, jsonOf(expected.get(i))));
+      }
+    }
+    sendAllInOnePlan();
+
+    long last = rig.now() + 1;
+    rig.awaitPublished(last);
+    String replay = LabelsIT.get(rig, "/v1/replay?format=json&from=" + firstWindow + "&to=" + last);
+    List<Event> saved = new ArrayList<>(LabelsIT.inJson(replay));
+    saved.sort(Comparator.comparingLong(Event::latencyUs));
+    assertThat(saved).isEqualTo(expected);
+  }
+
+  /** A plan spans all 5,000 records, however the consumer happens to fetch them. */
+  private void sendAllInOnePlan() throws Exception {
     long now = System.currentTimeMillis();
     ObjectNode plan = Json.MAPPER.createObjectNode().put("offset", 0).put("end", 5000);
     plan.put("session", BatchId.TIMED + "large").put("sequence", now).put("refused", "");
@@ -261,7 +290,6 @@ class KafkaBridgeIT {
 
     awaitCounts(new Counts(5000, 0, 0));
     assertThat(logs.resolve("bridge-0.log")).content().contains("in halves");
-    assertSavedOnce();
   }
 
   @Test

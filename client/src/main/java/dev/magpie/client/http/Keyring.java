@@ -72,7 +72,7 @@ public final class Keyring {
     if (sockets == null) {
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, Pem.trusting(authorities).getTrustManagers(), null);
-      sockets = context.getSocketFactory();
+      sockets = new ClosableSockets(context.getSocketFactory());
       SOCKETS.put(authorities, sockets);
     }
     return sockets;

@@ -25,7 +25,6 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -238,10 +237,7 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   InputStream exchange(HttpURLConnection connection, byte @Nullable [] json) throws IOException {
     try {
       if (json != null) {
-        connection.setDoOutput(true);
-        try (OutputStream out = connection.getOutputStream()) {
-          out.write(json);
-        }
+        Upload.send(connection, json, silenceMs);
       }
       if (connection.getResponseCode() / 100 == 3) {
         connection.disconnect();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import dev.magpie.protocol.Labels;
 import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.HashMap;
@@ -138,9 +139,9 @@ final class FieldFinder {
       try {
         return Long.parseLong(parser.getText());
       } catch (NumberFormatException tooLarge) {
-        return CharBuffer.wrap(parser.getText());
+        return CharBuffer.wrap(Labels.textOfNumber(parser.getText()));
       }
     }
-    return token.isNumeric() ? CharBuffer.wrap(parser.getText()) : token;
+    return token.isNumeric() ? CharBuffer.wrap(Labels.textOfNumber(parser.getText())) : token;
   }
 }

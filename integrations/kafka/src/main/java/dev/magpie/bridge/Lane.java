@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class Lane {
-  /** Fits a batch even if every name is as long as it may be. Small nodes may ask for halves. */
+  /**
+   * Fits a batch even if every name is as long as it may be. Large labels, or small nodes, may make
+   * it halves.
+   */
   static final int BATCH_RECORDS = 5_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);

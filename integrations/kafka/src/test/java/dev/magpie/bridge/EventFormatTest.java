@@ -31,7 +31,7 @@ class EventFormatTest {
       delimiter = '|',
       textBlock =
           """
-          "labels":{"a":"b","n":1.50},"amount":5,"unit":"USD" | {a=b, n=1.50} 5USD | 0
+          "labels":{"a":"b","n":1.50,"s":402.0},"amount":5,"unit":"USD" | {a=b, n=1.50, s=402} 5USD | 0
           "labels":{"net":"x"},"card":{"brand":"visa"}        | {net=visa} null    | 0
           "labels":null,"amount":null,"card":{"brand":null}   | {} null            | 0
           "labels":{"A":1,"b":[1],"c":1,"c":2,"d":4}          | {d=4} null         | 3

@@ -1,18 +1,27 @@
 package dev.magpie.lab.csv;
 
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Tells, once each, of what a file says clearly but may not mean. */
 final class Cautions {
+  private static final Set<String> BLANKS = Set.of("NA", "NaN", "NULL", "\\N");
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("-?\\d+\\.0");
+
   private final Consumer<String> warnings;
   private boolean hadRow;
   private boolean toldOfTime;
   private boolean toldOfColumn;
+  private boolean toldOfLabel;
+  private Labels lastLabels = Labels.NONE;
   private int lastByte;
   private long ignored;
 
@@ -71,6 +80,26 @@ final class Cautions {
           (unknown.size() == 1 ? "the column %s is" : "the columns %s are")
                   .formatted(String.join(", ", unknown))
               + " ignored. Only one named failed marks requests that failed, so all count as successes");
+    }
+  }
+
+  /** Fields have no types, so a version 2.0 or the code of Namibia looks just the same. */
+  void checkLabels(Event event, long line) {
+    if (toldOfLabel || event.labels().equals(lastLabels)) {
+      return;
+    }
+    lastLabels = event.labels();
+    for (String value : lastLabels.asMap().values()) {
+      boolean isBlank = BLANKS.contains(value);
+      if (isBlank || (value.endsWith(".0") && WHOLE_FLOAT.matcher(value).matches())) {
+        toldOfLabel = true;
+        String remedy =
+            isBlank
+                ? "If it stands for no value, leave the field empty"
+                : "If a program has made it of a whole number, write that column without fractions";
+        warn(line, "the label's value %s is kept as that text. %s".formatted(value, remedy));
+        return;
+      }
     }
   }
 

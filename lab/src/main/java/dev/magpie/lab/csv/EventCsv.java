@@ -249,12 +249,14 @@ public final class EventCsv {
             "a quote is not closed until a later line, so this field would swallow events");
       }
       cautions.checkTime(row.event().timeMs(), lastLine);
-      return readsLabels
-          ? new Row(
-              row.source(),
-              columns.labels.describe(
-                  row.event(), fields, fault -> cautions.noteIgnored(fault, lastLine)))
-          : row;
+      if (!readsLabels) {
+        return row;
+      }
+      Event described =
+          columns.labels.describe(
+              row.event(), fields, fault -> cautions.noteIgnored(fault, lastLine));
+      cautions.checkLabels(described, lastLine);
+      return new Row(row.source(), described);
     }
 
     private String at(long lineOfTable) {

@@ -57,6 +57,19 @@ class LabelFieldsTest {
     assertThat(warnings).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"402.0", "NA", "NULL", "\\N"})
+  void aValueThatAProgramMayHaveMadeUpIsKeptAndToldOfOnce(String value) throws IOException {
+    String rows = ROW + "ok\n" + ROW + value + "\n" + ROW + "500.0\n";
+
+    assertThat(read((COLUMNS + "label.status\n" + rows).getBytes(UTF_8)).get(1).labels())
+        .isEqualTo(Labels.of(Map.of("status", value)));
+    assertThat(warnings)
+        .singleElement()
+        .asString()
+        .startsWith("line 3: the label's value " + value);
+  }
+
   @Test
   void aFileForSpreadsheetsMarksValuesAndUnitsAsText() throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();

@@ -67,8 +67,26 @@ public final class BatchJson {
   /** Of an object with more labels than this, the others are not even looked at. */
   private static final int MAX_READ_LABELS = 64;
 
-  /** A batch, and what its {@link Receipt} must say was left out of it. */
-  public record Parsed(Batch batch, List<Receipt.Ignored> ignored, long ignoredUnlisted) {
+  /**
+   * A batch, and the bad labels and amounts that it goes without.
+   *
+   * @param bare its events without any labels and amounts, which is all that a withdrawal needs
+   * @param described null if no batch can hold its labels
+   */
+  public record Parsed(
+      Batch bare, @Nullable Batch described, List<Receipt.Ignored> ignored, long ignoredUnlisted) {
+    /** Refuses it whole rather than leave good labels out, which would make sums wrong. */
+    public Batch batch() {
+      if (described == null) {
+        throw new Refusal(
+            Refusal.TOO_LARGE,
+            "labels",
+            "a batch with labels holds at most %d bytes and %d regions; send its events in smaller batches"
+                .formatted(Batch.MAX_BYTES, Batch.MAX_LISTED_REGIONS));
+      }
+      return described;
+    }
+
     public Receipt complete(Receipt receipt) {
       return new Receipt(receipt.saved(), receipt.redated(), ignored, ignoredUnlisted);
     }
@@ -265,7 +283,11 @@ public final class BatchJson {
       } else if (given.size() == MAX_READ_LABELS) {
         keys.ignore(Labels.tooMany(key));
       } else {
-        given.put(key, value.isNumeric() || value == JsonToken.VALUE_STRING ? json.getText() : "");
+        given.put(
+            key,
+            value.isNumeric()
+                ? Labels.textOfNumber(json.getText())
+                : value == JsonToken.VALUE_STRING ? json.getText() : "");
       }
     }
     return Labels.NONE.with(given, keys::ignore);

@@ -21,9 +21,6 @@ final class JsonLabels {
   /** In place of an event's index. */
   static final int BATCH = -1;
 
-  private static final String TOO_LARGE =
-      "cannot be kept, since the batch would take over " + Batch.MAX_BYTES + " bytes";
-
   private record Own(int index, Labels labels, @Nullable Amount amount) {}
 
   /** An event's labels with the batch's, and those for which there was no room. */
@@ -64,8 +61,7 @@ final class JsonLabels {
   }
 
   /**
-   * The batch keeps the bare one's retry info. So it passes for a retry of the same JSON that 0.5
-   * saved without its labels.
+   * The batch keeps the bare one's retry info. So a retry is known whatever its labels are.
    *
    * @param bare made of the events, which have no labels yet
    */
@@ -76,18 +72,10 @@ final class JsonLabels {
         ignore(index, fault);
       }
     }
-    Batch batch = bare;
-    if (!described.isEmpty() || !common.isEmpty()) {
-      List<Own> all = joinAll(bare.size());
-      Batch labelled = encode(all, bare, events);
-      if (labelled == null) {
-        ignoreAll(all, TOO_LARGE);
-      } else {
-        batch = labelled;
-      }
-    }
+    Batch batch =
+        described.isEmpty() && common.isEmpty() ? bare : encode(joinAll(bare.size()), bare, events);
     ignored.sort(Comparator.comparingInt(Receipt.Ignored::index));
-    return new BatchJson.Parsed(batch, ignored, unlisted);
+    return new BatchJson.Parsed(bare, batch, ignored, unlisted);
   }
 
   private List<Own> joinAll(int size) {
@@ -126,18 +114,5 @@ final class JsonLabels {
   private static @Nullable Batch encode(List<Own> all, Batch bare, BatchBuilder events) {
     all.forEach(own -> events.describe(own.index, own.labels, own.amount));
     return events.describedIfFitting(bare);
-  }
-
-  private void ignoreAll(List<Own> all, String why) {
-    Refusal labels = Refusal.invalid("labels", why);
-    Refusal amount = Refusal.invalid("amount", why);
-    for (Own own : all) {
-      if (!own.labels.isEmpty()) {
-        ignore(own.index, labels);
-      }
-      if (own.amount != null) {
-        ignore(own.index, amount);
-      }
-    }
   }
 }

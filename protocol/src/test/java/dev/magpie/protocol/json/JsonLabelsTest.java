@@ -3,12 +3,15 @@ package dev.magpie.protocol.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -149,7 +152,7 @@ class JsonLabelsTest {
   }
 
   @Test
-  void labelsThatNoBatchCanHoldCostNoEventAndTheReceiptStaysSmall() {
+  void labelsThatNoBatchCanHoldGetItRefusedAndLeaveItFitForAWithdrawal() {
     String common =
         IntStream.range(0, 7)
             .mapToObj(i -> "'k" + i + "':'" + "x".repeat(128) + "'")
@@ -159,6 +162,29 @@ class JsonLabelsTest {
             .mapToObj(i -> ",'labels':{'id':" + i + "}")
             .toArray(String[]::new);
     BatchJson.Parsed parsed = read(body(",'labels':{" + common + "}", own));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(parsed::batch)
+        .matches(refusal -> refusal.status() == Refusal.TOO_LARGE);
+    assertThat(parsed.bare().events()).hasSize(12_000).containsOnly(BARE);
+  }
+
+  @Test
+  void aWholeNumberIsOneLabelHoweverItIsWritten() {
+    BatchJson.Parsed parsed =
+        read(body("", ",'labels':{'s':402.0}", ",'labels':{'s':402}", ",'labels':{'s':'402.0'}"));
+
+    assertThat(parsed.batch().events())
+        .map(event -> event.labels().toString())
+        .containsExactly("{s=402}", "{s=402}", "{s=402.0}");
+    assertThat(Labels.of(Map.of("s", 402.0, "t", 1e7, "v", 1.5)))
+        .hasToString("{s=402, t=10000000, v=1.5}");
+  }
+
+  @Test
+  void badLabelsCostNoEventAndTheReceiptStaysSmall() {
+    String[] own = Collections.nCopies(12_000, ",'labels':{'id':true}").toArray(String[]::new);
+    BatchJson.Parsed parsed = read(body("", own));
 
     assertThat(parsed.batch().events()).hasSize(12_000).containsOnly(BARE);
     assertThat(parsed.ignored()).hasSize(Receipt.MAX_IGNORED);

@@ -1,9 +1,12 @@
 package dev.magpie.server.api.otlp;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +28,7 @@ final class InnerSpans {
 
   private InnerSpans() {}
 
-  /** Sets {@link Span#belowServerSpan}. Visits each span once, after its parent. */
+  /** Sets what the export shows of each span's place. Visits each span once, after its parent. */
   static void mark(List<Span> spans) {
     if (spans.stream().noneMatch(span -> span.mayHaveLocalParent() && !span.hasLocalParent())) {
       return;
@@ -33,6 +36,7 @@ final class InnerSpans {
     Map<Id, Span> byId = new TreeMap<>(Id.ORDER);
     spans.forEach(span -> byId.putIfAbsent(new Id(span.source, span.traceId, span.spanId), span));
     Deque<Span> path = new ArrayDeque<>();
+    List<Span> parentsFirst = new ArrayList<>(spans.size());
     for (Span span : spans) {
       Span above = span;
       for (; above != null && !above.visited; above = parentOf(above, byId)) {
@@ -41,11 +45,37 @@ final class InnerSpans {
       }
       // A circle of parents is cut where it closes.
       for (above = path.contains(above) ? null : above; !path.isEmpty(); above = path.pop()) {
-        // A process may call itself through a client span, which begins a second request.
-        path.element().belowServerSpan =
-            above != null
-                && (above.kind == Span.SERVER || (above.belowServerSpan && !above.isOutgoing()));
+        placeBelow(above, path.element());
+        parentsFirst.add(path.element());
       }
+    }
+    measureNests(parentsFirst);
+  }
+
+  private static void placeBelow(@Nullable Span parent, Span span) {
+    // A process may call itself through a client span, which begins a second request.
+    if (parent != null && !parent.isOutgoing()) {
+      span.belowServerSpan = parent.kind == Span.SERVER || parent.belowServerSpan;
+      span.outer = counts(parent) ? parent : parent.outer;
+    }
+  }
+
+  private static boolean counts(Span span) {
+    return span.kind == Span.SERVER && span.statedMerchant() != null;
+  }
+
+  private static void measureNests(List<Span> parentsFirst) {
+    Map<String, Integer> deepest = new HashMap<>();
+    for (Span span : Lists.reverse(parentsFirst)) {
+      Span outer = span.outer;
+      if (outer != null && counts(span) && !span.hasLocalParent()) {
+        outer.height = Math.max(outer.height, span.height + 1);
+        deepest.merge(outer.process(), outer.height, Math::max);
+        deepest.merge(span.process(), outer.height, Math::max);
+      }
+    }
+    if (!deepest.isEmpty()) {
+      parentsFirst.forEach(span -> span.deepestNesting = deepest.getOrDefault(span.process(), 0));
     }
   }
 

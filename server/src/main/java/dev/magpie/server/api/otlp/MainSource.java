@@ -30,7 +30,7 @@ public final class MainSource {
       new SpanReader(
               encoding.decoderOf(body),
               attributes,
-              new SpanLabels(LabelAttributes.NONE, 0, new ExportReport()))
+              new SpanLabels(LabelAttributes.NONE, new ExportReport()))
           .count(key, vote::add);
     } catch (IOException malformed) {
       return null;

@@ -29,9 +29,8 @@ record PairingMarks(Span span, Hasher hasher, ByteSink out) {
     PairedSpans.writeDetails(out, trace, traits, endUs - span.latencyUs(), endUs);
 
     long fromMs = Math.max(0, endUs - span.latencyUs() - PairedSpans.SLACK_US) / 1000;
-    // Without a source, 0.5 told processes apart by their resources.
     boolean unnamed = span.source.equals(Resource.UNNAMED);
-    String process = unnamed ? "\n" + span.resource.hash() : span.source;
+    String process = span.process();
     writeOwnId(span.source, fromMs);
     if (unnamed) {
       writeOwnId(process, fromMs);

@@ -2,9 +2,7 @@ package dev.magpie.server.api.otlp;
 
 import com.google.common.primitives.Longs;
 import dev.magpie.protocol.Amount;
-import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchBuilder;
-import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Refusal;
@@ -28,15 +26,10 @@ final class SpanLabels {
   private final List<String> keys;
   private final ExportReport report;
   private final Map<List<@Nullable Value>, Checked> known = new HashMap<>();
-  private long roomBytes;
 
-  /**
-   * @param roomBytes for all tuples, which may be far larger than the spans that inherit them
-   */
-  SpanLabels(LabelAttributes attributes, long roomBytes, ExportReport report) {
+  SpanLabels(LabelAttributes attributes, ExportReport report) {
     this.attributes = attributes;
     this.keys = attributes.keys();
-    this.roomBytes = roomBytes;
     this.report = report;
   }
 
@@ -57,11 +50,11 @@ final class SpanLabels {
     return values;
   }
 
-  /** For the event that was added last. An attribute of the span wins over its resource's. */
-  void describe(Span span, BatchBuilder events) {
+  /** An attribute of the span wins over its resource's. */
+  Event describe(Event bare, Span span) {
     @Nullable Value[] inherited = span.resource.labelValues;
     if (span.labelValues == null && inherited == null) {
-      return;
+      return bare;
     }
     List<@Nullable Value> values = new ArrayList<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
@@ -75,13 +68,7 @@ final class SpanLabels {
     Checked checked = known.computeIfAbsent(values.subList(0, count), this::check);
     checked.faults.forEach(report::ignore);
     Amount amount = amountOf(values.subList(count, values.size()));
-    int fields = checked.labels.size() + (amount == null ? 0 : 1);
-    roomBytes -= checked.labels.encodedBytes() + (amount == null ? 0 : amount.unit().length());
-    if (roomBytes < 0) {
-      report.ignore(fields, "the export's labels take too much room; send fewer spans");
-    } else {
-      events.describeLast(checked.labels, amount);
-    }
+    return bare.describedBy(checked.labels, amount);
   }
 
   private Checked check(List<@Nullable Value> values) {
@@ -89,7 +76,7 @@ final class SpanLabels {
     for (int i = 0; i < values.size(); i++) {
       Value value = values.get(i);
       if (value != null) {
-        given.putIfAbsent(attributes.labels().get(i).label(), value.text());
+        given.putIfAbsent(attributes.labels().get(i).label(), value.asLabel());
       }
     }
     List<Refusal> faults = new ArrayList<>(0);
@@ -107,21 +94,12 @@ final class SpanLabels {
       report.ignore(1, "a span's unit is " + unit.type() + ", and must be a string or an integer");
       return null;
     }
-    long value = Objects.requireNonNullElse(Longs.tryParse(amount.text()), -1L);
+    long value = Objects.requireNonNullElse(Longs.tryParse(amount.asLabel()), -1L);
     return Amount.orIgnored(value, unit == null ? "" : unit.text(), report::ignore);
   }
 
   /** The export lives until its slowest batch is saved. */
   void forget() {
     known.clear();
-  }
-
-  Batch toBatch(BatchBuilder events, BatchId id) {
-    Batch bare = events.toBare(id);
-    Batch described = events.describedIfFitting(bare);
-    if (described == null) {
-      report.ignore(bare.size(), "one source's labels take too much room; send fewer spans");
-    }
-    return described == null ? bare : described;
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.otlp;
 
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 
@@ -13,6 +14,7 @@ record Value(String text, String type) {
   static final Value EMPTY = new Value("", "empty");
 
   private static final String STRING = "a string";
+  private static final String DOUBLE = "a double";
   private static final String INTEGER = "an integer";
 
   static Value of(String text) {
@@ -24,11 +26,16 @@ record Value(String text, String type) {
   }
 
   static Value ofDouble(double number) {
-    return new Value(Double.toString(number), "a double");
+    return new Value(Double.toString(number), DOUBLE);
   }
 
   static Value ofOtherType(String type) {
     return new Value("", type);
+  }
+
+  /** Its text, but a whole double as an integer. */
+  String asLabel() {
+    return type.equals(DOUBLE) ? Labels.textOfNumber(text) : text;
   }
 
   boolean isName() {

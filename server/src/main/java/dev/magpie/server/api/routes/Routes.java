@@ -69,12 +69,15 @@ public final class Routes {
 
   private void forSenders(Parsers parsers) {
     Traces traces = new Traces(backend, parsers, spans);
-    router.ingest("/v1/events", withBatch(parsers, backend::save, BatchJson.Parsed::complete));
+    router.ingest(
+        "/v1/events",
+        withBatch(parsers, BatchJson.Parsed::batch, backend::save, BatchJson.Parsed::complete));
     // With time_only, the route tells the cluster's time and withdraws nothing, so a sender with a
     // wrong clock can still number its batches. Nothing was measured. Off, since the route is there
     // to withdraw. Use it in a sender with timed sessions. See
     // journal/bugs/0.4/clients/bridge-skip-discards-all.md.
-    Router.Handler withdraw = withBatch(parsers, backend::withdraw, (parsed, saved) -> saved);
+    Router.Handler withdraw =
+        withBatch(parsers, BatchJson.Parsed::bare, backend::withdraw, (parsed, saved) -> saved);
     router.ingest(
         "/v1/withdrawals",
         (request, none) ->
@@ -158,6 +161,7 @@ public final class Routes {
 
   private <T> Router.Handler withBatch(
       Parsers parsers,
+      Function<BatchJson.Parsed, Batch> form,
       Function<Batch, CompletableFuture<T>> action,
       BiFunction<BatchJson.Parsed, T, T> complete) {
     return (request, none) -> {
@@ -167,7 +171,7 @@ public final class Routes {
               request,
               (content, credit) -> {
                 BatchJson.Parsed parsed = BatchJson.read(content);
-                Batch batch = request.grant().admit(parsed.batch());
+                Batch batch = request.grant().admit(form.apply(parsed));
                 credit.cover(Ingest.weightOf(batch, backend.layout()), batch.size());
                 return action.apply(batch).thenApply(answer -> complete.apply(parsed, answer));
               }));

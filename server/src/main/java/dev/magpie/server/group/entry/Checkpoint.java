@@ -44,7 +44,9 @@ public final class Checkpoint {
     FORMAT_10_SENDER,
     HELD_SPAN,
     RETIRED_NAMES,
-    SENDER
+    SENDER,
+    /** Since format 12. */
+    NESTING_PROCESS
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -6,6 +6,7 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Nesting;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
@@ -15,7 +16,9 @@ import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.group.retry.Account;
 import dev.magpie.server.group.retry.Accounts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +114,7 @@ public final class SpanJudge {
   }
 
   /** Most batches count as they came, and are never decoded. */
-  private static Batch eventsOf(Batch batch, List<Integer> fresh, SpanSearch search) {
+  private Batch eventsOf(Batch batch, List<Integer> fresh, SpanSearch search) {
     if (fresh.size() == batch.size()
         && fresh.stream().allMatch(span -> flagsOf(batch, span, search) == batch.flagsOf(span))) {
       return batch;
@@ -125,8 +128,10 @@ public final class SpanJudge {
     return Batch.parsePiece(kept.toBytes(batch.id(), 0), batch.retryInfo(), batch.limits());
   }
 
-  private static int flagsOf(Batch batch, int span, SpanSearch search) {
-    boolean doubtful = search.paired().isDoubtful(batch.spans().recordOf(span));
+  private int flagsOf(Batch batch, int span, SpanSearch search) {
+    boolean doubtful =
+        search.paired().isDoubtful(batch.spans().recordOf(span))
+            || memory.nesting().doubts(batch.spans().nestingOf(span));
     return batch.flagsOf(span) | (doubtful ? EventFlags.DOUBTFUL : 0);
   }
 
@@ -134,11 +139,16 @@ public final class SpanJudge {
     SpanIds spans = search.spans();
     BiPredicate<byte[], Long> isFoundByTrace = memory.findsByTrace(search, presentMs);
     ByteSink ids = new ByteSink(SpanIds.BYTES_EACH * (fresh.size() + 1));
+    Set<Long> shownToNest = new HashSet<>();
     for (int span : fresh) {
       SpanIds.write(ids, spans.timeMs(span), spans.fingerprint(span));
       byte[] trace = spans.traceOf(span);
       if (trace != null && isFoundByTrace.test(trace, spans.timeMs(span))) {
         new Mark(Use.TRACE, 0, trace).writeTo(ids);
+      }
+      Nesting nesting = spans.nestingOf(span);
+      if (nesting != null && nesting.deepest() > 0 && shownToNest.add(nesting.process())) {
+        nesting.toMark().writeTo(ids);
       }
     }
     return new SpanIds(ids.toBytes());

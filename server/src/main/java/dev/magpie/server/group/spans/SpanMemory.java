@@ -50,6 +50,7 @@ public final class SpanMemory {
   private final SpanFilter withoutSource;
   private final Winners winners;
   private final HeldSpans held = new HeldSpans();
+  private final NestingProcesses nesting = new NestingProcesses();
   // All tables have the same kinds of items in a checkpoint.
   private SpanFingerprints loading;
   private boolean dropsFingerprints;
@@ -70,6 +71,10 @@ public final class SpanMemory {
       index.direct(search);
       traces.direct(search);
     }
+  }
+
+  NestingProcesses nesting() {
+    return nesting;
   }
 
   HeldSpans held() {
@@ -166,6 +171,7 @@ public final class SpanMemory {
   public void add(BatchId id, SpanIds spans, long entry, Account account, long presentMs) {
     long source = ForgottenTimes.hashOf(id.source());
     held.apply(id.source(), account.token, spans);
+    nesting.add(spans, presentMs);
     boolean indexed = isIndexed(id, spans, presentMs);
     // The marks that 0.5 has logged are found by the index, for any span.
     if (indexed || spans.hasPairingMarks()) {
@@ -227,6 +233,7 @@ public final class SpanMemory {
     index.age(sealedMs, hasRoom ? (long) (OLD_RUNS_SHARE * budgetBytes) : 0, saved.forgotten());
     saved.age(sealedMs);
     winners.age();
+    nesting.age(sealedMs);
     traces.age(sealedMs);
     saved.dropLiveBelow(liveFromWindow);
     withoutSource.shrinkTo((long) (FILTER_UP_TO * budgetBytes) - bytes() + withoutSource.bytes());
@@ -239,6 +246,7 @@ public final class SpanMemory {
         + saved.bytes()
         + withoutSource.bytes()
         + winners.bytes()
+        + nesting.bytes()
         + held.bytes();
   }
 
@@ -253,6 +261,7 @@ public final class SpanMemory {
     withoutSource.writeTo(checkpoint);
     index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
+    nesting.writeTo(checkpoint);
     held.writeTo(() -> checkpoint.begin(Checkpoint.Item.HELD_SPAN));
     traces.writeTo(checkpoint);
   }
@@ -269,6 +278,7 @@ public final class SpanMemory {
       case SPAN_FILTER -> withoutSource.loadPage(in);
       case SPAN_RUNS -> index.load(in, accounts);
       case WINNER -> winners.load(in, accounts);
+      case NESTING_PROCESS -> nesting.load(in);
       case HELD_SPAN -> held.load(in);
       case TRACES -> loading = traces.load(in);
       // The rest served the pairing of nested spans, and is read past.

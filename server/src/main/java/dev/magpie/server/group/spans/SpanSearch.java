@@ -50,7 +50,7 @@ public final class SpanSearch {
     LongStream.Builder times = LongStream.builder();
     for (int record = 0; record < spans.records(); record++) {
       Use use = spans.useOf(record);
-      if (use == null || use == Use.ALIAS) {
+      if (use == null) {
         mayRepeatItself |= !seek(spans.prefixOf(record));
         times.add(spans.timeOf(record));
       }

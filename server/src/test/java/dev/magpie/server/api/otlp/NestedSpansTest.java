@@ -102,6 +102,48 @@ class NestedSpansTest {
     assertInAnyOrder("100 38", outer + "," + server(3, 2, 2, 40));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onceASourceIsKnownToNestWithoutFlagsASplitPairHasAtMostOneSureEvent(boolean isRoot) {
+    statesFlags = false;
+    send(inNewTrace(server(1, CALLER, 0, 9)) + "," + inLastTrace(server(2, 1, 1, 8)));
+    groups.passMinutes(30);
+
+    send(inNewTrace(server(2, 1, 1_800_002, 1_800_040)));
+    send(inLastTrace(server(1, isRoot ? 0 : CALLER, 1_800_000, 1_800_100)));
+    source = "api-2";
+    send(unrelated(1_800_000));
+
+    assertThat(savedEvents()).containsExactly("9", "7?", "38?", isRoot ? "100" : "100?", "1");
+  }
+
+  @Test
+  void aSpanWithFewerLevelsBelowItThanItsSourceHasHadMayBeAMiddleOne() {
+    statesFlags = false;
+    send(String.join(",", server(1, CALLER, 0, 9), server(2, 1, 1, 8), server(3, 2, 2, 7)));
+    send(server(6, 5, 2, 40) + "," + server(5, 4, 1, 99), server(4, 0, 0, 100));
+
+    assertThat(savedEvents()).containsExactly("9", "7?", "5?", "38?", "98?", "100");
+  }
+
+  @Test
+  void aSourceThatNamesTheMerchantOnlyOnTheOuterSpanStaysSure() {
+    statesFlags = false;
+    send(server(1, CALLER, 0, 9) + "," + bare(server(2, 1, 1, 8)), unrelated(20));
+
+    assertThat(savedEvents()).containsExactly("9", "1");
+  }
+
+  @Test
+  void aSourceThatHasNotNestedForADayIsSureAgain() {
+    statesFlags = false;
+    send(server(1, CALLER, 0, 9) + "," + server(2, 1, 1, 8));
+    groups.passMinutes(24 * 60 + 3);
+    send(unrelated((24 * 60 + 3) * 60_000L));
+
+    assertThat(savedEvents()).containsExactly("9", "7?", "1");
+  }
+
   @Test
   void withoutASourceOrFlagsOtherAttributesDoNotHideTheNesting() {
     source = "";
@@ -330,6 +372,10 @@ class NestedSpansTest {
 
   private String inNewTrace(String span) {
     return span.replaceFirst("01", HexFormat.of().toHexDigits(++traces));
+  }
+
+  private String inLastTrace(String span) {
+    return span.replaceFirst("01", HexFormat.of().toHexDigits(traces));
   }
 
   private static String bare(String span) {

@@ -10,6 +10,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -101,6 +102,10 @@ class RequestTreesTest {
     private final List<Made> spans = new ArrayList<>();
     private final List<Made> requests = new ArrayList<>();
     private final SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
+    // For each span at its first try: the levels below it in its export, and the most in any so
+    // far.
+    private final Map<Made, Integer> shownBelow = new HashMap<>();
+    private final Map<Made, Integer> deepestShown = new HashMap<>();
     private int ids;
     private int minutes;
 
@@ -152,10 +157,42 @@ class RequestTreesTest {
       boolean counts = isNamed(request);
       boolean entersProcess = request.parent == 0 || request.remote;
       boolean nestingShows = statesFlags || (order == Order.ONE_EXPORT && !filtered);
-      if (nestingShows && sure > (counts ? 1 : 0)) {
+      int levels = levelsBelow(request, spans);
+      boolean knownToNest =
+          counts
+              && levels > 0
+              && counting.stream().allMatch(span -> deepestShown.get(span) >= levels);
+      boolean mayBeInner =
+          !statesFlags
+              && request.parent != 0
+              && shownBelow.get(request) < deepestShown.get(request);
+      if ((nestingShows || (knownToNest && !filtered)) && sure > (counts ? 1 : 0)) {
         faults.add("has an inner span without doubt");
-      } else if (counts && entersProcess && sure == 0) {
+      } else if (counts && entersProcess && !mayBeInner && sure == 0) {
         faults.add("is doubted without cause");
+      }
+    }
+
+    /** Of server spans with a merchant, by the links among these spans. */
+    private int levelsBelow(Made top, List<Made> among) {
+      return among.stream()
+          .filter(span -> span.parent == top.id && span.kind != CLIENT)
+          .mapToInt(
+              span ->
+                  levelsBelow(span, among) + (span.kind == Span.SERVER && isNamed(span) ? 1 : 0))
+          .max()
+          .orElse(0);
+    }
+
+    private void noteShown(List<Made> export) {
+      int deepest = deepestShown.values().stream().mapToInt(each -> each).max().orElse(0);
+      List<Made> servers = export.stream().filter(span -> span.kind == Span.SERVER).toList();
+      for (Made span : servers) {
+        shownBelow.putIfAbsent(span, levelsBelow(span, export));
+        deepest = Math.max(deepest, isNamed(span) ? shownBelow.get(span) : 0);
+      }
+      for (Made span : servers) {
+        deepestShown.putIfAbsent(span, deepest);
       }
     }
 
@@ -256,6 +293,7 @@ class RequestTreesTest {
 
     /** Each minute that passes is also a takeover. */
     private void export(List<Made> some) {
+      noteShown(some);
       int half = random.nextInt(some.size() + 1);
       String json =
           "{\"resourceSpans\": [%s, %s]}"

@@ -10,6 +10,7 @@ import dev.magpie.protocol.LabelAttributes;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +102,41 @@ class SpanLabelsTest {
     assertThat(export.report().rejected()).isZero();
     assertThat(export.report().message())
         .startsWith("5 labels or amounts left out: labels.network must be");
+  }
+
+  @Test
+  void aWholeDoubleIsThatIntegerAndTheNewerStatusOfRpcIsRead() {
+    assertThat(
+            eventsOf(
+                read(PAYMENTS, span(2, "card.network doubleValue 402", "cents doubleValue 12"))))
+        .containsExactly("{network=402} 12USD");
+    assertThat(
+            eventsOf(
+                read(
+                    LabelAttributes.DEFAULT, span(2, "rpc.response.status_code stringValue 'OK'"))))
+        .containsExactly("{status=OK, version=v42} null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void labelsThatOneBatchCannotHoldAreKeptInSeveralAndARetryWithoutThemAddsNothing(boolean hasIds) {
+    String keys = "a=id,b=id,c=id,d=id,e=id,f=id,g=id,h=id";
+    String[] spans =
+        IntStream.range(1, 4001)
+            .mapToObj(
+                i ->
+                    span(
+                        hasIds ? i : 0, "id stringValue '%0128d'".formatted(i), "cents intValue 3"))
+            .toArray(String[]::new);
+    SpanGroups groups = new SpanGroups(1_700_000_000_010L, 20 << 20);
+
+    groups.save(read(LabelAttributes.parse(keys, "cents", "currency"), spans));
+    groups.save(read(LabelAttributes.NONE, spans));
+
+    assertThat(groups.saved)
+        .map(saved -> saved.event().labels().size() + " " + saved.event().amount())
+        .hasSize(spans.length)
+        .containsOnly("8 3");
   }
 
   @Test
