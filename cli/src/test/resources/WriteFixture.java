@@ -18,14 +18,15 @@ import java.util.stream.Stream;
 import java.util.zip.*;
 
 /**
- * Wrote the folders of 0.5.0 that UpgradeIT starts from, with a build of commit 4b89ff56. As it
- * stood at that commit, it wrote those of 0.3.0 (3c945623) and 0.4.0 (8b2b0f91).
+ * Wrote the folders of 0.6.0 that UpgradeIT starts from, with a build of commit 2f110f7e. Its
+ * earlier versions wrote those of 0.3.0 (3c945623), 0.4.0 (8b2b0f91) and 0.5.0 (4b89ff56).
  *
  * <pre>java -cp "$OLD/cli/target/lib/*" WriteFixture.java EMPTY_FOLDER cluster.zip ENGINE</pre>
  *
- * Three nodes with TLS and tokens take events and spans, and a node restarts meanwhile. An hour
+ * Three nodes with TLS and tokens take events and spans, and a node restarts meanwhile. One
+ * client sends enough for a list of names, with labels for two views and an objective. An hour
  * ends, so the history gets an entry, and a backup is taken. Then two nodes crash and one is
- * stopped, with a window open and a span held. Their clocks show 2020, so that the data is old from
+ * stopped, with a window open. Their clocks show 2020, so that the data is old from
  * the start. The storage's ballast, 32 MB of noise, is left out. The tokens are those of this
  * cluster alone.
  */
@@ -34,10 +35,11 @@ public class WriteFixture {
 
   static final long OFFSET_MS =
       Instant.parse("2020-01-01T00:59:30Z").toEpochMilli() - System.currentTimeMillis();
-  static final Layout LAYOUT = Layout.of(1000, 8, 2);
+  static final Layout LAYOUT = new Layout(1000, 8, 2, 2);
   static final Queue<Saved> SAVED = new ConcurrentLinkedQueue<>();
   static final List<String> EXPORTS = new ArrayList<>();
   static volatile byte[] lastSent;
+  static volatile int listedBatches;
 
   static long now() {
     return System.currentTimeMillis() + OFFSET_MS;
@@ -83,7 +85,7 @@ public class WriteFixture {
     NodeApi api = cluster.node("n1").api();
     Path token = cluster.secrets().token(Scope.INGEST);
     List<MagpieClient> clients = new ArrayList<>();
-    for (int i = 0; i < 3; i++) {
+    for (int i = 0; i < 4; i++) {
       clients.add(
           MagpieClient.builder("api-" + i, cluster.urls().stream().map(Object::toString).toList())
               .credentials(new Credentials(cluster.secrets().ca(), null, token))
@@ -91,7 +93,11 @@ public class WriteFixture {
               .listener(new Recorder())
               .build());
     }
+    api.send("PUT", "/v1/views/calls", "{\"name\": \"calls\", \"by\": [\"endpoint\", \"status\"]}".getBytes(UTF_8));
+    api.send("PUT", "/v1/views/shops", "{\"name\": \"shops\", \"by\": [\"merchant\", \"status\"]}".getBytes(UTF_8));
+    api.send("PUT", "/v1/slos/quick", "{\"under_us\": 90000, \"target\": 0.8, \"period_ms\": 86400000}".getBytes(UTF_8));
     Random random = new Random(1);
+    long labelledFrom = 0;
     long first = LAYOUT.windowOf(now());
     for (int tick = 0; tick < 450; tick++) {
       long lateMs = tick % 50 == 49 ? 3000 : 0;
@@ -102,6 +108,14 @@ public class WriteFixture {
               "acct_" + random.nextInt(1 + random.nextInt(20)),
               random.nextBoolean() ? "eu" : "us",
               random.nextInt(100_000));
+      labelledFrom = tick == 60 ? LAYOUT.windowOf(now()) : labelledFrom;
+      for (int i = 0; tick >= 60 && tick < 140 && i < 400; i++) {
+        Map<String, Object> labels =
+            Map.of("endpoint", "/e" + random.nextInt(3), "status", i % 20 == 0 ? 500 : 200);
+        clients
+            .get(3)
+            .record("shop_" + random.nextInt(30), "eu", 1000 * random.nextInt(100), i % 20 == 0, labels, i, "USD");
+      }
       if (tick == 50) {
         exportNestedSpans(api);
       }
@@ -161,6 +175,18 @@ public class WriteFixture {
     long founded = Json.read(api.get("/v1/restore"), Restore.class).firstWindow();
     String hour = "/v1/rollup?from=" + founded + "&to=" + (founded - founded % 3600 + 3599);
     facts.put("answers", Map.of(hour, Json.MAPPER.readTree(api.get(hour))));
+    String range = "from=" + labelledFrom + "&to=" + (labelledFrom + 9);
+    Map<String, Object> ofViews = new TreeMap<>();
+    for (String path :
+        List.of(
+            "/v1/views",
+            "/v1/breakdown?by=endpoint,status&" + range,
+            "/v1/breakdown?by=merchant,status&" + range,
+            "/v1/slos/quick?" + range)) {
+      ofViews.put(path, Json.MAPPER.readTree(api.get(path)));
+    }
+    facts.put("of_views", ofViews);
+    facts.put("listed_batches", listedBatches);
     backUp(cluster);
     facts.put("opening", Frames.opening(Files.readString(token).strip()));
 
@@ -169,10 +195,6 @@ public class WriteFixture {
     clients.get(0).record(now(), "acct_last", "eu", 1);
     clients.get(0).flush().get();
     facts.put("answered", lastSent);
-    long heldMs = now();
-    export(api, span(5, 2, 1, "acct_held", heldMs, 5));
-    Event held = new Event(heldMs, "acct_held", "eu", 5000);
-    facts.put("held", held);
     facts.put("exports", EXPORTS);
     for (LocalNode node : cluster.nodes()) {
       node.pauseAndWait();
@@ -251,7 +273,10 @@ public class WriteFixture {
   static class Recorder implements BatchListener {
     @Override
     public void sending(SentBatch batch) {
-      lastSent = batch.bytes();
+      if (batch.sentBytes() < batch.bytes().length) {
+        listedBatches++;
+      }
+      lastSent = batch.id().source().equals("api-0") ? batch.bytes() : lastSent;
     }
 
     @Override

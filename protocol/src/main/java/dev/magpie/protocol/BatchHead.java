@@ -27,4 +27,9 @@ public interface BatchHead {
   long earliestMs();
 
   long latestMs();
+
+  /** How many of its events are older. A head by itself can tell only that one is, or all. */
+  default int eventsBefore(long timeMs) {
+    return latestMs() < timeMs ? size() : earliestMs() < timeMs ? 1 : 0;
+  }
 }

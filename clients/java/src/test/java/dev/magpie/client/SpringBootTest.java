@@ -18,6 +18,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -26,6 +27,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,12 @@ import org.springframework.web.context.request.async.DeferredResult;
 class SpringBootTest {
   private static final long DELAY_MS = 100;
   private static final BlockingQueue<Event> SAVED = new LinkedBlockingQueue<>();
+
+  public static class LazyRow {
+    public String getValue() {
+      throw new IllegalStateException("the test says so");
+    }
+  }
 
   @EnableAutoConfiguration
   @RestController
@@ -94,6 +102,15 @@ class SpringBootTest {
       throw new IllegalStateException("the test says so");
     }
 
+    /** The first rows have been sent with the status 200 when the last one throws. */
+    @GetMapping("/breaks")
+    List<Object> breakOff(HttpServletRequest request) {
+      request.setAttribute(MagpieFilter.AMOUNT, BigInteger.TEN);
+      List<Object> rows = new ArrayList<>(Collections.nCopies(1000, "x".repeat(100)));
+      rows.add(new LazyRow());
+      return rows;
+    }
+
     @GetMapping("/later")
     CompletableFuture<String> later() {
       return new CompletableFuture<String>().completeOnTimeout("ok", DELAY_MS, MILLISECONDS);
@@ -118,7 +135,15 @@ class SpringBootTest {
   @Test
   void eachRequestIsRecordedOnceWhenItIsCompleteAndTheCountsAreMetrics() throws Exception {
     List<String> paths =
-        List.of("plain", "throws", "later", "later-twice", "later-throws", "later-times-out", "");
+        List.of(
+            "plain",
+            "throws",
+            "breaks",
+            "later",
+            "later-twice",
+            "later-throws",
+            "later-times-out",
+            "");
     List<Event> events = new ArrayList<>();
     try (ServerSocket node = startNode();
         ConfigurableApplicationContext shop =
@@ -143,7 +168,7 @@ class SpringBootTest {
       MeterRegistry meters = shop.getBean(MeterRegistry.class);
       assertThat(meters.get("magpie.client.events").functionCounters())
           .extracting(counter -> counter.getId().getTag("outcome") + "=" + (long) counter.count())
-          .containsExactlyInAnyOrder("saved=7", "invalid=1", "dropped=0", "refused=0", "unknown=0");
+          .containsExactlyInAnyOrder("saved=8", "invalid=1", "dropped=0", "refused=0", "unknown=0");
       assertThat(meters.get("magpie.client.pending").gauge().value()).isZero();
     }
 
@@ -153,6 +178,7 @@ class SpringBootTest {
         .containsExactlyInAnyOrder(
             tuple("set by the handler", false),
             tuple("throws", true),
+            tuple("breaks", true),
             tuple("later", false),
             tuple("later-twice", false),
             tuple("later-throws", true),
@@ -163,6 +189,7 @@ class SpringBootTest {
         .containsExactlyInAnyOrder(
             "{endpoint=/{id:pl.*}, network=visa, status=200} 12900USD",
             "{endpoint=/throws, status=500} null",
+            "{endpoint=/breaks, status=500} 10",
             "{endpoint=/later, status=200} null",
             "{endpoint=/later-twice, status=200} null",
             "{endpoint=/later-throws, status=500} null",

@@ -12,6 +12,7 @@ import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,9 @@ public final class MagpieFilter extends HttpFilter {
 
   private static final String SPRING_ROUTE =
       "org.springframework.web.servlet.HandlerMapping.bestMatchingPattern";
+
+  private static final String SPRING_EXCEPTION =
+      "org.springframework.web.servlet.DispatcherServlet.EXCEPTION";
 
   private final MagpieClient client;
   private final String region;
@@ -131,17 +135,25 @@ public final class MagpieFilter extends HttpFilter {
     if (amount == null) {
       client.record(merchantOf(request), region, latencyUs, status >= 500, labels);
     } else {
-      // What is no whole number is given as one that is out of range, so that it is counted.
-      long value =
-          amount instanceof Long || amount instanceof Integer ? ((Number) amount).longValue() : -1;
       client.record(
           merchantOf(request),
           region,
           latencyUs,
           status >= 500,
           labels,
-          value,
+          wholeNumberOf(amount),
           Objects.toString(unit, ""));
+    }
+  }
+
+  /** What is no whole number is given as one that is out of range, so that it is counted. */
+  private static long wholeNumberOf(Object amount) {
+    try {
+      // A float, or a decimal with places, is mostly of dollars and not of cents.
+      boolean isWhole = amount instanceof Number && amount.toString().indexOf('.') < 0;
+      return isWhole ? new BigDecimal(amount.toString()).longValueExact() : -1;
+    } catch (NumberFormatException | ArithmeticException notWhole) {
+      return -1;
     }
   }
 
@@ -166,8 +178,13 @@ public final class MagpieFilter extends HttpFilter {
       }
       // Jetty tells no listener of the end if the caller has left before a large answer.
       if (!in.isAsyncStarted()) {
-        record(false);
+        record(isBrokenOff(in));
       }
+    }
+
+    /** Spring MVC swallows an exception that comes too late to change the status. */
+    private boolean isBrokenOff(HttpServletRequest in) {
+      return response.getStatus() < 300 && in.getAttribute(SPRING_EXCEPTION) != null;
     }
 
     /** A container may tell of a request's end in several ways, and the first counts. */

@@ -74,7 +74,7 @@ final class RosterEntry {
       latestMs = Math.max(latestMs, endedMs);
       lagMs = nowMs - latestMs;
       lateEvents = lateInMs == openMs ? lateEvents : 0;
-      lateEvents += batch.earliestMs() < openMs ? SenderProgress.eventsBefore(openMs, batch) : 0;
+      lateEvents += batch.eventsBefore(openMs);
       lateInMs = openMs;
       late |= Math.max(0, batch.earliestMs()) / 2 + endedMs / 2 < openMs;
     }

@@ -1,11 +1,11 @@
 package dev.magpie.server.group.senders;
 
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.group.retry.Session;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,14 +167,14 @@ final class SenderProgress {
         && batch.earliestMs() < markMs
         && gaps.stream().noneMatch(gap -> gap.resent() && gap.lastWindow() >= open.oldest())) {
       undercutEvents =
-          plus(undercutWindow < open.oldest() ? 0 : undercutEvents, eventsBefore(markMs, batch));
+          plus(undercutWindow < open.oldest() ? 0 : undercutEvents, batch.eventsBefore(markMs));
       undercutWindow = Math.max(open.oldest(), Math.min(layout.windowOf(markMs), open.newest()));
     }
     // The sequences of a timed session are times, so it has no way to show that one is missing.
     if (batch.id().isTimed()) {
       gaps = List.of();
     } else if (sequence > next || !gaps.isEmpty() || batch.retryInfo().withdrawal()) {
-      gaps = stillMissing(gapsAfter(batch, layout), batch, session);
+      gaps = stillMissing(gapsAfter(batch, open, layout), batch, session);
     }
     if (sequence >= next && batch.size() > 0) {
       beganWindow = Math.max(Gap.PAST, Math.min(layout.windowOf(batch.earliestMs()), heardWindow));
@@ -196,26 +196,10 @@ final class SenderProgress {
     return first && last ? 0 : first || last ? 1 : batch.size();
   }
 
-  /** Of a batch that begins before this time. A replay has only the batch's head. */
-  static int eventsBefore(long timeMs, BatchHead head) {
-    if (head.latestMs() < timeMs || !(head instanceof Batch batch)) {
-      return head.latestMs() < timeMs ? head.size() : 1;
-    }
-    int count = 0;
-    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      count += event.timeMs() < timeMs ? 1 : 0;
-    }
-    return count;
-  }
-
   /** The batch opens a gap, or splits the one that it lay in. Some of those may be empty. */
-  private List<Gap> gapsAfter(BatchHead batch, Layout layout) {
+  private List<Gap> gapsAfter(BatchHead batch, OpenWindows open, Layout layout) {
     long sequence = batch.id().sequence();
-    // An earlier batch has no later events than this one, or than the time at which it was made.
-    long madeMs = batch.retryInfo().isTimeless() ? Long.MAX_VALUE : batch.retryInfo().madeMs();
-    long latestMs = batch.size() > 0 ? batch.latestMs() : madeMs;
-    long until =
-        Math.min(heardWindow, layout.windowOf(Math.max(latestMs, batch.retryInfo().watermarkMs())));
+    long until = lastWindowBefore(batch, open, layout);
     long since = layout.windowOf(Math.max(0, batch.retryInfo().watermarkMs()));
     List<Gap> known = new ArrayList<>(gaps);
     if (sequence >= next) {
@@ -235,7 +219,14 @@ final class SenderProgress {
       }
       if (gap.first() <= sequence && batch.retryInfo().withdrawal()) {
         long from = gap.fromWindow();
-        after.add(new Gap(sequence, sequence, from, Math.max(from, heardWindow), true, false));
+        after.add(
+            new Gap(
+                sequence,
+                sequence,
+                from,
+                Math.max(from, Math.max(heardWindow, until)),
+                true,
+                false));
       }
       after.add(
           gap.withNumbers(Math.max(gap.first(), sequence + 1), gap.last())
@@ -243,6 +234,22 @@ final class SenderProgress {
                   Math.max(gap.fromWindow(), Math.min(since, gap.lastWindow())), gap.lastWindow()));
     }
     return after;
+  }
+
+  /**
+   * The last window of any earlier batch, which has no later events than this one, or than the time
+   * at which it was made. A fast clock dates them in the next window. But a watermark beyond that
+   * only says that the sender leaves.
+   */
+  private long lastWindowBefore(BatchHead batch, OpenWindows open, Layout layout) {
+    RetryInfo info = batch.retryInfo();
+    long ofEvents =
+        batch.size() > 0
+            ? layout.windowOf(batch.latestMs())
+            : info.isTimeless() ? heardWindow : layout.windowOf(info.madeMs());
+    long marked = layout.windowOf(Math.max(0, info.watermarkMs()));
+    return Math.max(
+        Math.min(ofEvents, open.newest()), marked > open.newest() ? heardWindow : marked);
   }
 
   /** Leaves out the numbers that are taken or settled. */

@@ -5,6 +5,7 @@ import dev.magpie.server.group.entry.EntryReader;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LiveLists;
 import dev.magpie.server.group.entry.LoggedBatch;
+import dev.magpie.server.group.entry.ReplayedHead;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -74,7 +75,7 @@ public final class Replayer {
     state.follow(entry, published);
     collectCheckpoint(entry);
 
-    List<? extends BatchHead> heads = entry.heads();
+    List<? extends BatchHead> heads = ReplayedHead.allOf(entry);
     for (BatchHead batch : heads) {
       if (checkpointLoaded) {
         state.saved().add(batch, entry.open(), next);

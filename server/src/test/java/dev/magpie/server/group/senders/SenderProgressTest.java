@@ -90,6 +90,15 @@ class SenderProgressTest {
   }
 
   @Test
+  void whatASenderWithAFastClockDropsLeavesTheNextWindowUnaffirmedToo() {
+    group.save(group.batchOf(0, 0, 8000).withWatermark(group.timeOf(8000)), 4000);
+    group.save(group.batchOf(2, 12_000, 13_000).withWatermark(group.timeOf(13_000)), 9000);
+    group.save(group.batchOf(3, 13_000, 30_000).withWatermark(group.timeOf(30_000)), 26_000);
+
+    assertThat(unaffirmedOf(3)).containsExactly(true, true, false);
+  }
+
+  @Test
   void aCheckpointOfFormat10KeepsAMissingBatch() {
     group.send(0, 0, 15_000);
     group.send(2, 22_000, 29_000);

@@ -28,6 +28,7 @@ import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.entry.SourcesBehind;
 import dev.magpie.server.group.window.SlowLimits;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -139,6 +140,23 @@ class LoggedListsTest {
     assertThat(decoded.amountOf(0)).isEqualTo(new Amount(129, "USD"));
     assertThat(replayFrom(0).release(0).seal().toBytes())
         .isEqualTo(owner.release(0).seal().toBytes());
+  }
+
+  @Test
+  void aReplayCountsTheEventsThatBreakAWatermarkAsTheOwnerDid() {
+    seal(0, true);
+    for (long markMs = 5000; markMs <= WINDOW_MS; markMs += 1000) {
+      List<Event> events = new ArrayList<>(Collections.nCopies(25, new Event(1, "m", "eu", 1)));
+      events.addAll(Collections.nCopies(975, new Event(markMs - 1, "m", "eu", 1)));
+      Batch batch =
+          Batch.of(new BatchId("api", "marks", markMs / 1000 - 5), events).withWatermark(markMs);
+      owner.sessions().add(batch, owner.openWindows());
+      owner.append(List.of(batch), owner.openWindows(), SlowLimits.NONE, this::append);
+    }
+
+    assertThat(replayFrom(0).senders().unaffirmed(0))
+        .isEqualTo(owner.senders().unaffirmed(0))
+        .isEqualTo(Map.of("api", 5 * 25L));
   }
 
   private LiveList listOf(long id) {
