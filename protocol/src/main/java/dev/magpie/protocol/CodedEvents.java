@@ -3,6 +3,7 @@ package dev.magpie.protocol;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,18 +154,9 @@ public final class CodedEvents {
     return new CodedEvents(bytes, from, to);
   }
 
-  /**
-   * The events of any batch, encoded against this list. If the batch has a list of its own, it must
-   * be {@linkplain Batch#withList bound} to that.
-   */
+  /** The events of {@link Batch#encodedAgainst}. */
   public static CodedEvents of(Batch batch, NameList list) {
-    CodedEvents coded = batch.coded();
-    if (coded != null && coded.listId == list.id()) {
-      return coded;
-    }
-    ByteSink out = EventArrays.sink();
-    batch.encode(list, out);
-    return parse(out.toBytes(), 0, out.size());
+    return Objects.requireNonNull(batch.encodedAgainst(list).coded());
   }
 
   private static List<String> readRegions(ByteSource in, int[] ranks) {

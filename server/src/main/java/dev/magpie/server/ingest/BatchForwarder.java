@@ -198,7 +198,8 @@ final class BatchForwarder {
         break;
       }
       parcels.add(parcel);
-      bytes += parcel.batch().wireBytes();
+      // The owner parses a whole message before it can charge for any of it.
+      bytes += parcel.batch().heapBytes();
     }
     return parcels;
   }

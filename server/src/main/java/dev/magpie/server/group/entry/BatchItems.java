@@ -6,6 +6,8 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.CodedEvents;
 import dev.magpie.protocol.NameList;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.legacy.Format10Events;
 import dev.magpie.server.legacy.Format8Events;
 import java.util.ArrayList;
@@ -32,6 +34,9 @@ public final class BatchItems {
   /** The most that the retry info takes beside its token's name. */
   private static final int RETRY_INFO_BYTES = 36;
 
+  /** More than all the numbers and lengths of a batch in {@link Heads} can take. */
+  private static final int HEAD_BYTES = 128;
+
   /** About the most that an event's merchant takes in an entry beyond what it took in its batch. */
   private static final int MERCHANT_BYTES = 3;
 
@@ -41,12 +46,40 @@ public final class BatchItems {
    */
   private static final int EVENT_BYTES = 16;
 
+  /** What the batches of one entry may take, by {@link #lengthOf}. The rest is for its head. */
+  public static final int MAX_LENGTH = LogStore.MAX_ENTRY_BYTES - NewLimits.MAX_BYTES - (64 << 10);
+
   private BatchItems() {}
 
   /**
-   * What a batch counts for when an entry is filled. A full entry and the largest batch together
-   * still fit the log, in either format.
+   * The batch as an entry will hold it, or a {@link Refusal} if none can. One of an older form, or
+   * with labels or amounts and no list, is encoded against the newest list of its audience.
    */
+  public static Batch asLogged(Batch batch, LiveLists lists) {
+    boolean isAsSent =
+        batch.coded() != null && (!batch.isDescribed() || batch.listId() != NameList.NO_ID);
+    Batch encoded =
+        batch.size() == 0 || isAsSent
+            ? batch
+            : batch.encodedAgainst(lists.newestOf(batch.limits().audience()));
+    if (lengthOf(encoded) > MAX_LENGTH) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          "events",
+          "the batch takes over " + MAX_LENGTH + " bytes once it is encoded");
+    }
+    return encoded;
+  }
+
+  /** The most that a batch which is {@link #asLogged} adds to an entry. */
+  public static int lengthOf(Batch encoded) {
+    return encoded.bytes().length
+        + encoded.spans().bytes().length
+        + HEAD_BYTES
+        + 3 * encoded.retryInfo().token().length();
+  }
+
+  /** What a batch counts for when an entry is filled. That bounds a reader's work. */
   public static int bytesOf(Batch batch) {
     CodedEvents coded = batch.coded();
     int numberBytes =
@@ -59,8 +92,8 @@ public final class BatchItems {
   }
 
   /**
-   * A batch of form 6 keeps its bytes, and its list must be live. One of an older form, or with
-   * labels or amounts and no list, is encoded against the newest list of its audience.
+   * A batch of form 6 keeps its bytes, and its list must be live. Any other is made {@link
+   * #asLogged} first.
    *
    * @param logged gets each batch as a reader of the entry will
    */
@@ -73,11 +106,10 @@ public final class BatchItems {
         logged.add(LoggedBatch.withoutEvents(batch));
         continue;
       }
+      CodedEvents body =
+          Objects.requireNonNull((batch.coded() == null ? asLogged(batch, lists) : batch).coded());
       NameList list =
-          batch.coded() == null || (batch.isDescribed() && batch.listId() == NameList.NO_ID)
-              ? lists.newestOf(batch.limits().audience())
-              : Objects.requireNonNull(lists.find(batch.listId()), "a batch's list is not live");
-      CodedEvents body = CodedEvents.of(batch, list);
+          Objects.requireNonNull(lists.find(body.listId()), "a batch's list is not live");
       logged.add(LoggedBatch.of(batch, body, list));
       bodies.add(body);
       bytes += ByteSink.sizedLength(body.length());

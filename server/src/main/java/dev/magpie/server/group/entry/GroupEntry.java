@@ -86,7 +86,7 @@ public record GroupEntry(
     LISTS
   }
 
-  /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
+  /** An entry is closed at this size. */
   public static final int FULL_BYTES = 1 << 20;
 
   /** An entry's version names its format: 8 is format 12, 7 is 11, and 6 is both 10 and 9. */

@@ -2,6 +2,7 @@ package dev.magpie.server.group.entry;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Names;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,6 +16,12 @@ public record NewLimits(List<Limit> limits) {
 
   /** So that they cannot make an entry too large for the log. */
   private static final int MAX_STATED = 1 << 14;
+
+  /** Likewise for the regions that they name. As many can be registered at once. */
+  public static final int MAX_REGIONS = 4096;
+
+  /** The most that they take in an entry, with those names. */
+  static final int MAX_BYTES = 16 * MAX_STATED + (2 + Names.MAX_BYTES) * MAX_REGIONS;
 
   /** {@code region} is the entry's number for it. */
   public record Limit(long window, int region, long slowUs) {}

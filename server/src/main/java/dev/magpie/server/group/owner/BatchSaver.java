@@ -32,7 +32,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a group's batches from its inbox into its log, and answers each once that is durable.
@@ -147,7 +146,6 @@ final class BatchSaver {
     // For this step only, since a region can be retired.
     RegionSieve registered = new RegionSieve(region -> regions.knowsAll(List.of(region)));
     Batch lacksMemory = null;
-    long nowMs = context.timeMs();
     if (firstStep) {
       // To the senders, all steps together are one pause.
       sealer.trouble().lookForPause();
@@ -159,25 +157,21 @@ final class BatchSaver {
     for (PendingBatch pending : pendingBatches) {
       Batch batch = pending.batch();
       try {
-        Batch added;
+        boolean isNew;
         if (Fingerprint.namesSpans(batch.id())) {
-          added = saveSpans(pending, open, hasRoom, mayBeBehind, answers);
+          isNew = saveSpans(pending, entry, hasRoom, mayBeBehind, answers);
         } else {
           OpenWindows earlier = state.sessions().assignmentOf(batch.id(), batch.retryInfo());
           if (earlier != null && state.noteRetry(batch)) {
             retried.add(batch.id());
           }
-          batch = earlier == null ? withItsList(batch, registered) : batch;
+          isNew = earlier == null;
+          batch = isNew ? withItsList(batch, registered) : batch;
           OpenWindows assignment =
-              earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
+              earlier != null ? earlier : save(batch, entry, hasRoom, mayBeBehind);
           answers.add(() -> pending.answer().complete(assignment));
-          added = earlier == null ? batch : null;
         }
-        if (added != null) {
-          sealer.noteArrival(added, open, nowMs);
-          lists.note(added);
-          entry.add(added);
-        } else if (batch.size() > 0 || batch.spans().records() == 0) {
+        if (!isNew && (batch.size() > 0 || batch.spans().records() == 0)) {
           sealer.noteRepeat(batch);
         }
       } catch (Refusal refusal) {
@@ -245,13 +239,14 @@ final class BatchSaver {
     return pendingBatches;
   }
 
-  /** Adds the batch's answer, and returns the batch of its new spans if that must be appended. */
-  private @Nullable Batch saveSpans(
+  /** Adds the batch's answer, and returns whether it had new spans. */
+  private boolean saveSpans(
       PendingBatch pending,
-      OpenWindows open,
+      NextEntry entry,
       boolean hasRoom,
       boolean mayBeBehind,
       List<Runnable> answers) {
+    OpenWindows open = entry.open;
     NewSpans judged = spans.judge(pending, open);
     Batch batch = judged.batch();
     Refusal rejection = judged.rejection();
@@ -259,14 +254,27 @@ final class BatchSaver {
       checkTime(pending.batch(), open, mayBeBehind);
     }
     if (batch != null) {
-      admit(batch, open, hasRoom, mayBeBehind);
-      spans.noteLogged(batch);
+      save(batch, entry, hasRoom, mayBeBehind);
     }
     answers.add(
         rejection == null
             ? () -> pending.answer().complete(OpenWindows.ALL)
             : () -> pending.answer().completeExceptionally(rejection));
-    return batch;
+    return batch != null;
+  }
+
+  /** All that can refuse the batch comes before it changes the group, and the log cannot. */
+  private OpenWindows save(Batch batch, NextEntry entry, boolean hasRoom, boolean mayBeBehind) {
+    Batch encoded = BatchItems.asLogged(batch, state.lists());
+    entry.makeRoomFor(encoded);
+    OpenWindows assignment = admit(batch, entry.open, hasRoom, mayBeBehind);
+    if (Fingerprint.namesSpans(batch.id())) {
+      spans.noteLogged(batch);
+    }
+    sealer.noteArrival(batch, entry.open, entry.beganMs);
+    lists.note(batch);
+    entry.add(encoded, BatchItems.bytesOf(batch));
+    return assignment;
   }
 
   /**
@@ -290,7 +298,7 @@ final class BatchSaver {
       }
       state.saved().add(batch, open, term.nextIndex());
       spans.noteLogged(batch);
-      entry.add(batch);
+      entry.add(batch, BatchItems.bytesOf(batch));
     }
     entry.finish();
   }
@@ -299,15 +307,25 @@ final class BatchSaver {
   private final class NextEntry {
     private final OpenWindows open;
     private List<Batch> batches = new ArrayList<>();
+    private final long beganMs = context.timeMs();
     private int bytes;
+    private int length;
 
     NextEntry(OpenWindows open) {
       this.open = open;
     }
 
-    void add(Batch batch) {
-      batches.add(batch);
-      bytes += BatchItems.bytesOf(batch);
+    /** Before the batch is admitted, since spans are then told the index of their entry. */
+    void makeRoomFor(Batch encoded) {
+      if (length + BatchItems.lengthOf(encoded) > BatchItems.MAX_LENGTH) {
+        finish();
+      }
+    }
+
+    void add(Batch encoded, int countedBytes) {
+      batches.add(encoded);
+      length += BatchItems.lengthOf(encoded);
+      bytes += countedBytes;
       if (bytes >= GroupEntry.FULL_BYTES) {
         finish();
       }
@@ -318,6 +336,7 @@ final class BatchSaver {
         append(batches, open);
         batches = new ArrayList<>();
         bytes = 0;
+        length = 0;
       }
     }
   }

@@ -420,7 +420,8 @@ public final class GroupState {
     for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
       for (String region : recorderOf(window).regionsWithoutLimit(batches, open)) {
         long slowUs = inForce.of(region, window);
-        if (slowUs != SuspectSummary.NO_LIMIT) {
+        if (slowUs != SuspectSummary.NO_LIMIT
+            && (numbers.size() < NewLimits.MAX_REGIONS || numbers.containsKey(region))) {
           int number = numbers.computeIfAbsent(region, unknown -> numbers.size());
           limits.add(new NewLimits.Limit(window, number, slowUs));
         }
