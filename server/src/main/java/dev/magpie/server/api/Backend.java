@@ -28,6 +28,7 @@ import dev.magpie.server.ingest.credit.Credits;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -180,7 +181,7 @@ public interface Backend {
 
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */
   CompletableFuture<Replay> replay(
-      int group, long from, long to, EventFilter filter, boolean described);
+      int group, long from, long to, EventFilter filter, boolean described, LongConsumer room);
 
   /** Where a replay gets its memory. */
   Loans loans();

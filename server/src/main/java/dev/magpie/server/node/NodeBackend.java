@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -309,14 +310,14 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<Replay> replay(
-      int group, long from, long to, EventFilter filter, boolean described) {
+      int group, long from, long to, EventFilter filter, boolean described, LongConsumer room) {
     Core core = coreAs(Role.API);
     Windows range = new Windows(from, to);
     CompletableFuture<Windows> read =
         filter.datedByEvent()
             ? core.rollups().findRedated(from, to, true).thenApply(found -> found.spanWith(range))
             : CompletableFuture.completedFuture(range);
-    return read.thenCompose(all -> core.replays().open(group, range, all, filter, described))
+    return read.thenCompose(all -> core.replays().open(group, range, all, filter, described, room))
         .thenApply(steps -> steps::get);
   }
 

@@ -39,6 +39,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -309,7 +310,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public CompletableFuture<Replay> replay(
-      int group, long from, long to, EventFilter filter, boolean described) {
+      int group, long from, long to, EventFilter filter, boolean described, LongConsumer room) {
     return replays.apply(group);
   }
 

@@ -15,7 +15,9 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
   /** With less, the largest frame that a client may send would not fit the port's buffer. */
   public static final long LEAST_BYTES = 105L << 20;
 
-  /** The largest entry unpacked, and its batches made again. */
+  /**
+   * Two reads of entries, and ordinary batches made again. A replay borrows more for a large one.
+   */
   public static final int BYTES_PER_REPLAY = 8_000_000;
 
   public static final long MOST_FOR_RANGE_FOLD = 64 << 20;

@@ -1,5 +1,7 @@
 package dev.magpie.server.contracts.runtime;
 
+import static dev.magpie.protocol.RetryInfo.NO_TOKEN;
+
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -35,7 +37,28 @@ public final class Loans {
 
   /** The work of its loans is told of a recall on this executor. */
   public Line line(long bytes, Executor recalls) {
-    return new Line(bytes, recalls);
+    return new Line(NO_TOKEN, bytes, recalls);
+  }
+
+  /**
+   * A loan for one request alone. A token that has one already gets more only while another's
+   * replay would still fit. Throws a {@link Refusal} if there is no room.
+   */
+  public Loan lend(String token, long bytes, Executor recalls) {
+    return new Line(token, bytes, recalls).draw();
+  }
+
+  /** Whether the line may hold so much in all. */
+  private boolean hasRoom(Line line, long bytes) {
+    long left = totalBytes - groupBytes - bytes;
+    boolean hasOthers = false;
+    for (Line other : drawn) {
+      if (!other.equals(line)) {
+        left -= other.bytes;
+        hasOthers |= !line.token.equals(NO_TOKEN) && other.token.equals(line.token);
+      }
+    }
+    return left >= (hasOthers ? HeapShares.BYTES_PER_REPLAY : 0);
   }
 
   /** Notes what the groups hold now. It runs none of a borrower's code. */
@@ -60,12 +83,14 @@ public final class Loans {
 
   /** An amount that its loans share. It counts once, for as long as any of them is open. */
   public final class Line {
-    private final long bytes;
+    private final String token;
     private final Executor recalls;
+    private long bytes;
     private final Set<Loan> loans = new LinkedHashSet<>();
     private boolean recalled;
 
-    private Line(long bytes, Executor recalls) {
+    private Line(String token, long bytes, Executor recalls) {
+      this.token = token;
       this.bytes = bytes;
       this.recalls = recalls;
     }
@@ -73,7 +98,7 @@ public final class Loans {
     /** Throws a {@link Refusal} if there is no room. */
     public Loan draw() {
       synchronized (Loans.this) {
-        if (loans.isEmpty() ? groupBytes + lentBytes() + bytes > totalBytes : recalled) {
+        if (loans.isEmpty() ? !hasRoom(this, bytes) : recalled) {
           throw Refusal.overloaded(SHORTAGE);
         }
         if (loans.isEmpty()) {
@@ -139,6 +164,20 @@ public final class Loans {
             }
           });
       return outcome;
+    }
+
+    /**
+     * For one that was {@linkplain #lend lent} alone. Throws a {@link Refusal} if there is no room.
+     */
+    public void growTo(long bytes) {
+      synchronized (Loans.this) {
+        if (bytes > line.bytes) {
+          if (line.recalled || !line.loans.contains(this) || !hasRoom(line, bytes)) {
+            throw Refusal.overloaded(SHORTAGE);
+          }
+          line.bytes = bytes;
+        }
+      }
     }
 
     /** Fails at the recall, and never completes otherwise. */

@@ -3,10 +3,10 @@ package dev.magpie.server.history.replay;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.CodedEvents;
 import dev.magpie.protocol.DecodedEvents;
-import dev.magpie.protocol.EventFilter;
-import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.Slice;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.group.entry.EntryReader;
@@ -14,69 +14,81 @@ import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LoggedBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a log's batches again, with only the events that pass a filter. Not thread-safe. */
+/**
+ * Makes a log's batches again, with their names spelt out, and with only the events that pass a
+ * filter. An entry can take 40 times its size that way, so they are made one at a time. Not
+ * thread-safe.
+ */
 final class FilteredBatches {
-  private final EntryReader reader = new EntryReader();
-  private final EventSelection selection;
-  private final boolean described;
+  /** The arrays that decode an event, encode it, and decode it again for a reader. */
+  private static final int BYTES_PER_EVENT = 140;
 
-  FilteredBatches(
-      EventFilter filter, Layout layout, Windows range, Windows read, boolean described) {
+  /** What an event's own tuple and unit add to those. */
+  private static final int BYTES_PER_DESCRIPTION = 160;
+
+  /** A batch is copied as it grows and as it is sent, and the next is made meanwhile. */
+  private static final int COPIES = 5;
+
+  private final EntryReader reader = new EntryReader();
+  private final DecodedEvents decoder = new DecodedEvents();
+  private final @Nullable EventSelection selection;
+  private final boolean described;
+  private final LongConsumer room;
+
+  /**
+   * @param selection without one it keeps every batch, with all its events, whatever their windows
+   * @param room is told what a batch will take before it is made, and may throw a refusal
+   */
+  FilteredBatches(@Nullable EventSelection selection, boolean described, LongConsumer room) {
+    this.selection = selection;
     this.described = described;
-    selection = new EventSelection(filter, layout, range, read, (own, window, events) -> {});
+    this.room = room;
   }
 
   /**
-   * Takes the log's next entry. Its first batch is given even if no event of it is left, so that a
-   * reader of the binary form can tell a long search from a node that hangs.
+   * Takes the log's next entry, whose batches must be made before the one after. Its first batch is
+   * given even if no event of it is left, so that a reader of the binary form can tell a long
+   * search from a node that hangs.
    */
-  List<Batch> of(GroupEntry entry) {
-    List<Batch> batches = new ArrayList<>();
-    BatchBuilder builder = new BatchBuilder();
+  List<Supplier<Optional<SavedBatch>>> of(GroupEntry entry) {
+    List<Supplier<Optional<SavedBatch>>> batches = new ArrayList<>();
     for (LoggedBatch batch : reader.read(entry)) {
-      int size = selection.select(batch, entry.open());
-      if (size > 0) {
-        add(batch, selection.decoded(), size, selection::event, described, builder);
-      }
-      if (size > 0 || batches.isEmpty()) {
-        batches.add(finish(builder, batch.head()));
-      }
+      boolean isFirst = batches.isEmpty();
+      batches.add(
+          () -> make(batch, entry.open(), isFirst).map(one -> new SavedBatch(entry.open(), one)));
     }
     return batches;
   }
 
-  /** Without a filter it keeps every batch, with all its events, whatever their windows. */
-  static Function<GroupEntry, List<Batch>> unfiltered(boolean described) {
-    EntryReader reader = new EntryReader();
-    DecodedEvents decoder = new DecodedEvents();
-    return entry -> {
-      List<Batch> batches = new ArrayList<>();
-      BatchBuilder builder = new BatchBuilder();
-      for (LoggedBatch batch : reader.read(entry)) {
-        add(
-            batch,
-            batch.loadInto(decoder),
-            batch.head().size(),
-            event -> event,
-            described,
-            builder);
-        batches.add(finish(builder, batch.head()));
-      }
-      return batches;
-    };
+  private Optional<Batch> make(LoggedBatch batch, OpenWindows open, boolean isFirst) {
+    if (selection == null) {
+      return Optional.of(make(batch, batch.loadInto(decoder), batch.head().size(), event -> event));
+    }
+    int size = selection.select(batch, open);
+    return size > 0 || isFirst
+        ? Optional.of(make(batch, selection.decoded(), size, selection::event))
+        : Optional.empty();
   }
 
-  /** Adds so many of the batch's events, with their names spelt out. */
-  private static void add(
-      LoggedBatch batch,
-      DecodedEvents events,
-      int size,
-      IntUnaryOperator picked,
-      boolean described,
-      BatchBuilder builder) {
+  /** In rows, which every release's readers take, unless it has labels or amounts. */
+  private Batch make(LoggedBatch batch, DecodedEvents events, int size, IntUnaryOperator picked) {
+    int rowBytes = 0;
+    for (int i = 0; i < size; i++) {
+      int name = batch.sliceOf(events.merchants()[picked.applyAsInt(i)], events);
+      rowBytes += Slice.length(name) + Batch.MIN_EVENT_BYTES;
+    }
+    CodedEvents coded = events.coded();
+    boolean describes = described && size > 0 && (coded.hasLabels() || coded.hasAmounts());
+    room.accept(
+        (long) COPIES * (rowBytes + (describes ? coded.length() : 0))
+            + (long) size * (BYTES_PER_EVENT + (describes ? BYTES_PER_DESCRIPTION : 0)));
+    BatchBuilder builder = new BatchBuilder(rowBytes + rowBytes / 4);
     for (int i = 0; i < size; i++) {
       int event = picked.applyAsInt(i);
       int merchant = events.merchants()[event];
@@ -89,16 +101,12 @@ final class FilteredBatches {
           batch.regions().get(events.regions()[event]),
           events.latenciesUs()[event]);
       builder.flagLast(events.flagsOf(event));
-      if (described) {
+      if (describes) {
         builder.describeLast(events.labelsOf(event, batch.list()), events.amountOf(event));
       }
     }
-  }
-
-  /** In rows, which every release's readers take, unless it has labels or amounts. */
-  private static Batch finish(BatchBuilder builder, BatchHead head) {
-    byte[] rows = builder.toBytes(head.id(), head.settledBelow());
-    builder.clear();
-    return Batch.parsePiece(rows, head.retryInfo(), TokenLimits.NONE);
+    BatchHead head = batch.head();
+    return Batch.parsePiece(
+        builder.toBytes(head.id(), head.settledBelow()), head.retryInfo(), TokenLimits.NONE);
   }
 }

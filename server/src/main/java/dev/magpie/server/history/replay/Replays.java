@@ -1,6 +1,5 @@
 package dev.magpie.server.history.replay;
 
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Windows;
@@ -16,10 +15,11 @@ import dev.magpie.server.group.owner.GroupRequests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -29,7 +29,7 @@ public final class Replays {
   private static final long ASK_TIMEOUT_MS = 1000;
   private static final long POLL_MS = 50;
 
-  /** A step ends at this size. Batches can take 30 times the room of their entries. */
+  /** A step ends with the batch that reaches this size. */
   private static final int STEP_BYTES = 256 << 10;
 
   /** What a reader that stalls keeps in memory, beside one step. */
@@ -52,16 +52,22 @@ public final class Replays {
    */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
       int group, long from, long to, EventFilter filter) {
-    return open(group, new Windows(from, to), new Windows(from, to), filter, true);
+    return open(group, new Windows(from, to), new Windows(from, to), filter, true, bytes -> {});
   }
 
   /**
    * The same, but it reads on through the windows around the range, as far as those are kept.
    *
    * @param described whether the events keep their labels and amounts
+   * @param room is told how much the replay is about to hold, and may throw a refusal
    */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
-      int group, Windows range, Windows read, EventFilter filter, boolean described) {
+      int group,
+      Windows range,
+      Windows read,
+      EventFilter filter,
+      boolean described,
+      LongConsumer room) {
     GroupLog log = new GroupLog(context, group);
 
     return Retry.within(
@@ -80,9 +86,13 @@ public final class Replays {
                         LostEntries.refuseIfLost(
                             afterLateResult().thenCompose(turn -> scan.next(READ_BYTES)),
                             Retry::reasonOf),
-                    filter.equals(EventFilter.ALL)
-                        ? FilteredBatches.unfiltered(described)
-                        : new FilteredBatches(filter, context.layout(), range, read, described)::of,
+                    new FilteredBatches(
+                        filter.equals(EventFilter.ALL)
+                            ? null
+                            : new EventSelection(
+                                filter, context.layout(), range, read, (own, window, events) -> {}),
+                        described,
+                        batchBytes -> room.accept(2L * READ_BYTES + batchBytes)),
                     context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
   }
@@ -133,13 +143,14 @@ public final class Replays {
     private final Supplier<CompletableFuture<List<GroupEntry>>> scan;
     private final Executor compute;
     private final Queue<GroupEntry> unread = new ArrayDeque<>();
-    // Those of the entries that a step has taken, until it is complete.
+    private final Queue<Supplier<Optional<SavedBatch>>> unmade = new ArrayDeque<>();
+    // Those that a step has made, until it is complete.
     private final List<SavedBatch> decoded = new ArrayList<>();
-    private final Function<GroupEntry, List<Batch>> decoder;
+    private final FilteredBatches decoder;
 
     Reading(
         Supplier<CompletableFuture<List<GroupEntry>>> scan,
-        Function<GroupEntry, List<Batch>> decoder,
+        FilteredBatches decoder,
         Executor compute) {
       this.decoder = decoder;
       this.compute = compute;
@@ -147,7 +158,7 @@ public final class Replays {
     }
 
     CompletableFuture<List<SavedBatch>> next() {
-      if (!unread.isEmpty()) {
+      if (hasMore()) {
         return CompletableFuture.supplyAsync(this::step, compute)
             .thenCompose(step -> step.isEmpty() ? next() : CompletableFuture.completedFuture(step));
       }
@@ -159,14 +170,22 @@ public final class Replays {
               });
     }
 
-    /** If it fails, the next try goes on at the entry that failed. */
+    private boolean hasMore() {
+      return !unmade.isEmpty() || !unread.isEmpty();
+    }
+
+    /** If it fails, the next try goes on at the entry or the batch that failed. */
     private List<SavedBatch> step() {
-      for (int bytes = 0; bytes < STEP_BYTES && !unread.isEmpty(); unread.remove()) {
-        GroupEntry entry = unread.element();
-        List<SavedBatch> batches =
-            decoder.apply(entry).stream().map(one -> new SavedBatch(entry.open(), one)).toList();
-        bytes += batches.stream().mapToInt(saved -> saved.batch().bytes().length).sum();
-        decoded.addAll(batches);
+      for (int bytes = 0; bytes < STEP_BYTES && hasMore(); ) {
+        if (unmade.isEmpty()) {
+          unmade.addAll(decoder.of(unread.element()));
+          unread.remove();
+        } else {
+          Optional<SavedBatch> made = unmade.element().get();
+          unmade.remove();
+          made.ifPresent(decoded::add);
+          bytes += made.map(saved -> saved.batch().heapBytes()).orElse(0);
+        }
       }
       List<SavedBatch> step = List.copyOf(decoded);
       decoded.clear();

@@ -67,4 +67,21 @@ class LoansTest {
   private static CompletableFuture<Void> hangingWork(Loans.Line line) {
     return line.during(loan -> loan.guard(new CompletableFuture<>()));
   }
+
+  @Test
+  void aTokenLeavesRoomForAnothersReplay() {
+    long each = HeapShares.BYTES_PER_REPLAY;
+    Loans few = new Loans(3 * each - 1);
+    Loans.Loan first = few.lend("flood", each, recalls::add);
+
+    assertThatThrownBy(() -> few.lend("flood", each, recalls::add)).matches(Loans::isShortage);
+    few.lend("other", each, recalls::add);
+
+    assertThatThrownBy(() -> first.growTo(2 * each)).matches(Loans::isShortage);
+    first.growTo(2 * each - 1);
+    assertThat(few.lentBytes()).isEqualTo(3 * each - 1);
+    first.close();
+    assertThatThrownBy(() -> first.growTo(2 * each)).matches(Loans::isShortage);
+    assertThat(few.lentBytes()).isEqualTo(each);
+  }
 }
