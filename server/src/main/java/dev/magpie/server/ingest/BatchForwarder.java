@@ -10,13 +10,13 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Refused;
 import dev.magpie.server.contracts.runtime.Retry;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries pieces to one group's owner, many to a message. It holds on to them through a takeover
@@ -35,12 +35,6 @@ final class BatchForwarder {
 
   /** For so long after a window's end, its result may be waiting for any piece. */
   private static final long CLOSING_MS = 200;
-
-  /** A loop that is later than this may never come round. */
-  private static final long HUNG_MS = 800;
-
-  /** A pause of the whole process makes a tick late too, but for fewer looks than this. */
-  private static final int HUNG_LOOKS = 3;
 
   /** An owner that is well answers sooner. After that, the link to it may be bad. */
   private static final long USUAL_TRIP_MS = 100;
@@ -68,15 +62,8 @@ final class BatchForwarder {
   private final String log;
   private final Queue<Parcel> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean ticking = new AtomicBoolean();
-  private final Queue<Trip> trips = new ConcurrentLinkedQueue<>();
-  // Takes all pieces while the loop hangs.
-  private volatile @Nullable BatchForwarder standIn;
-  private final AtomicLong ticks = new AtomicLong();
-  // These belong to the spare loop.
-  private long ticksSeen = -1;
-  private long seenSinceMs;
-  private int looks;
   // These belong to the loop.
+  private final Set<Trip> trips = new LinkedHashSet<>();
   private long failedEpoch = -1;
   private long pauseEndMs;
   private volatile long busyUntilMs = Long.MIN_VALUE;
@@ -94,46 +81,8 @@ final class BatchForwarder {
   CompletableFuture<OpenWindows> deliver(Batch piece) {
     Parcel parcel = new Parcel(piece, loop.nowMs() + PATIENCE_MS, new CompletableFuture<>());
     waiting.add(parcel);
-    BatchForwarder other = standIn;
-    if (other == null) {
-      wake();
-    } else {
-      passWaitingTo(other);
-    }
+    wake();
     return parcel.answer();
-  }
-
-  /** Avoids that loop if pieces have waited too long for it. Call it often, on the spare one. */
-  void avoidIfHung(Loop watched, Loop spare) {
-    if (!loop.equals(watched)) {
-      return;
-    }
-    long done = ticking.get() ? ticks.get() : -1;
-    if (done < 0 || done != ticksSeen) {
-      ticksSeen = done;
-      seenSinceMs = spare.nowMs();
-      looks = 0;
-    } else if (++looks >= HUNG_LOOKS && spare.nowMs() - seenSinceMs > HUNG_MS) {
-      avoid(watched, spare);
-    }
-  }
-
-  /** If that is its loop, it does its work on the spare one until that comes round. Thread-safe. */
-  void avoid(Loop hung, Loop spare) {
-    if (loop.equals(hung) && standIn == null) {
-      BatchForwarder other = new BatchForwarder(context, routes, held, spare, group);
-      standIn = other;
-      loop.execute(() -> standIn = null);
-      trips.forEach(trip -> other.waiting.addAll(trip.parcels));
-      passWaitingTo(other);
-    }
-  }
-
-  private void passWaitingTo(BatchForwarder other) {
-    for (Parcel parcel = waiting.poll(); parcel != null; parcel = waiting.poll()) {
-      other.waiting.add(parcel);
-    }
-    other.wake();
   }
 
   private void wake() {
@@ -161,7 +110,7 @@ final class BatchForwarder {
   }
 
   private void tick() {
-    ticks.incrementAndGet();
+
     long epoch = context.directory().view().epochOf(log);
     for (Trip trip : List.copyOf(trips)) {
       if (trip.epoch != epoch) {

@@ -46,6 +46,10 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
     return new Forward(group, pieces.stream().map(Batch::bytes).toList(), labels.toBytes());
   }
 
+  long bytes() {
+    return labels.length + pieces.stream().mapToLong(piece -> piece.length).sum();
+  }
+
   /** What the owner does. */
   CompletableFuture<Outcomes> saveIn(Groups groups) {
     List<CompletableFuture<OpenWindows>> saves = new ArrayList<>(pieces.size());

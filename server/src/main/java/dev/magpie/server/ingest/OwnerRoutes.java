@@ -1,5 +1,6 @@
 package dev.magpie.server.ingest;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Crowd;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -79,6 +81,7 @@ final class OwnerRoutes {
   // Both hold peer addresses, and change only on the loop. Each owner that has a relay is probed.
   private final Map<String, String> relayByOwner = new ConcurrentHashMap<>();
   private final Set<String> probedOwners = new HashSet<>();
+  private final AtomicLong relayedBytes = new AtomicLong();
   private int firstRelay;
 
   OwnerRoutes(Context context, Loop loop) {
@@ -90,7 +93,7 @@ final class OwnerRoutes {
     peers.serve(
         RelayProbe.class,
         relay -> orRefusal(peers.ask(relay.address(), new Probe(), PROBE_TIMEOUT_MS)));
-    peers.serve(RelayForward.class, relay -> passOn(relay.forward().group(), relay.forward()));
+    peers.serve(RelayForward.class, relay -> passOn(relay.forward()));
     peers.serve(RelayLimitQuery.class, relay -> passOn(relay.query().group(), relay.query()));
     peers.serve(RelayArbitrate.class, relay -> passOn(relay.request().group(), relay.request()));
     peers.serve(RelayReport.class, relay -> passOn(relay.report().group(), relay.report()));
@@ -162,6 +165,18 @@ final class OwnerRoutes {
           }
         });
     return answer;
+  }
+
+  /** The last message may exceed the share, so that one of any size can pass. */
+  private CompletableFuture<Forward.Outcomes> passOn(Forward forward) {
+    long bytes = forward.bytes();
+    long most = context.heap().relayed();
+    if (relayedBytes.getAndUpdate(held -> held < most ? held + bytes : held) >= most) {
+      return CompletableFuture.failedFuture(
+          Refusal.overloaded("the relay has too much to pass on"));
+    }
+    return passOn(forward.group(), forward)
+        .whenComplete((outcomes, failure) -> relayedBytes.addAndGet(-bytes));
   }
 
   private <R> CompletableFuture<R> passOn(int group, Peers.Request<R> request) {

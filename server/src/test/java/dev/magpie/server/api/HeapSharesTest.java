@@ -77,6 +77,7 @@ class HeapSharesTest {
     return Math.max(ownsShards ? heap.groups() : 0, heap.groupsAndLoans(ownsShards))
         + (ownsShards ? forLogs : 0)
         + (heap.onlyShards() ? 0 : forSenders)
+        + heap.relayed()
         + heap.results()
         + heap.answers()
         + heap.rollups()

@@ -59,7 +59,7 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     long forSenders = onlyShards ? 0 : ingest(ownsShards) + requests();
     long forPort = portBuffer() * 13 / 4 + connections();
     long forCaches = results() + answers() + rollups();
-    return heapBytes - program() - forLogs - forSenders - forPort - forCaches;
+    return heapBytes - program() - forLogs - forSenders - forPort - forCaches - relayed();
   }
 
   /**
@@ -87,6 +87,11 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
   /** Batches that wait for an entry in the logs of this node's groups. */
   public long inboxes() {
     return percent(3);
+  }
+
+  /** Batches that this node passes on for others, whose links to an owner are bad. */
+  public long relayed() {
+    return percent(1);
   }
 
   /** The parts of the windows that the publisher is gathering. */

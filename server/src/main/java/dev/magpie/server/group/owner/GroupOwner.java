@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -54,6 +55,9 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; the rest runs on the term's loop.
  */
 final class GroupOwner {
+  /** Ten seconds. A takeover comes long before, and so does the end of any step. */
+  private static final int HUNG_LOOKS = 40;
+
   /** A proof of ownership takes a vote, and any sender can ask for one with a refused region. */
   private static final long PROOF_PAUSE_MS = 100;
 
@@ -69,6 +73,8 @@ final class GroupOwner {
   private final Context context;
   private final Layout layout;
   private final OwnerTerm term;
+  private final AtomicBoolean isAwaited = new AtomicBoolean();
+  private int missedLooks;
   private final Loop loop;
   private final GroupLog log;
   private final LongSupplier published;
@@ -362,6 +368,23 @@ final class GroupOwner {
   /** Tells the senders of waiting and later batches that the log has moved. Thread-safe. */
   void turnAway() {
     inbox.turnAway(moved());
+  }
+
+  /**
+   * Answers the batches of a thread that hangs, since no heir may come. Call it at even intervals
+   * on another thread. It counts the calls, so a pause of the whole process is no hang.
+   */
+  void lookForHang() {
+    if (isAwaited.compareAndSet(false, true)) {
+      missedLooks = 0;
+      loop.execute(
+          () -> {
+            isAwaited.set(false);
+            inbox.resume();
+          });
+    } else if (++missedLooks >= HUNG_LOOKS) {
+      inbox.suspend(Refusal.unavailable("the thread of " + term.log() + " hangs"));
+    }
   }
 
   private void saveAtFlush() {

@@ -85,7 +85,7 @@ public final class Groups {
   private final AtomicLong allUnansweredBytes = new AtomicLong();
   private volatile boolean shortOfRoom;
   private volatile Supplier<List<View>> views = List::of;
-  private volatile Consumer<Loop> hungThreadAction = hung -> {};
+
   private volatile BiConsumer<Integer, Long> partAction = (group, window) -> {};
 
   /**
@@ -155,6 +155,7 @@ public final class Groups {
         all.remove();
       }
     }
+    forEachOwner(GroupOwner::lookForHang);
     memory.planFor(context.layout().groups(), GroupMemory.shardNodes(context));
   }
 
@@ -253,11 +254,6 @@ public final class Groups {
     term.ifAbandoned(() -> loop.execute(() -> leaveToNewOwner(group, owner, term)));
   }
 
-  /** Names what to do, on the loop, with a thread that still hangs when its log has moved. */
-  public void onHungThread(Consumer<Loop> action) {
-    hungThreadAction = action;
-  }
-
   /**
    * Names what to do, on any thread, when a group has been asked for its part of a window, and
    * answers.
@@ -290,7 +286,7 @@ public final class Groups {
         loop.schedule(NEW_OWNER_CHECK_MS, () -> leaveToNewOwner(group, owner, term));
       }
     } else if (owners.compareAndSet(group, owner, null)) {
-      hungThreadAction.accept(term.loop());
+
       owner.turnAway();
     }
   }

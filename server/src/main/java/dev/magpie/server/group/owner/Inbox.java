@@ -5,7 +5,9 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.runtime.Backlog;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,24 @@ public final class Inbox {
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
-  record PendingBatch(Batch batch, CompletableFuture<OpenWindows> answer, Backlog.Place place) {}
+  record PendingBatch(Batch batch, CompletableFuture<OpenWindows> answer, Backlog.Place place) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof PendingBatch pending && answer.equals(pending.answer);
+    }
+
+    @Override
+    public int hashCode() {
+      return answer.hashCode();
+    }
+  }
 
   private final Runnable onFirstBatch;
   private final Backlog backlog = new Backlog();
   private List<PendingBatch> batches = new ArrayList<>();
+  private final Set<PendingBatch> unanswered = new LinkedHashSet<>();
   private @Nullable Refusal closed;
+  private @Nullable Refusal suspended;
 
   public Inbox(Runnable onFirstBatch) {
     this.onFirstBatch = onFirstBatch;
@@ -33,8 +47,9 @@ public final class Inbox {
 
   /** {@code roomBytes} is the most that the node has for this inbox. */
   public synchronized CompletableFuture<OpenWindows> post(Batch batch, long roomBytes) {
-    if (closed != null) {
-      return CompletableFuture.failedFuture(closed);
+    Refusal refusal = closed != null ? closed : suspended;
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
     }
     Backlog.Place place =
         backlog.tryAdd(batch, batch.wireBytes() + OVERHEAD_BYTES, Math.min(MAX_BYTES, roomBytes));
@@ -43,6 +58,7 @@ public final class Inbox {
     }
     PendingBatch pending = new PendingBatch(batch, new CompletableFuture<>(), place);
     batches.add(pending);
+    unanswered.add(pending);
     if (batches.size() == 1) {
       onFirstBatch.run();
     }
@@ -69,7 +85,10 @@ public final class Inbox {
   }
 
   synchronized void answered(List<PendingBatch> taken) {
-    taken.forEach(pending -> backlog.remove(pending.place()));
+    for (PendingBatch pending : taken) {
+      backlog.remove(pending.place());
+      unanswered.remove(pending);
+    }
   }
 
   static void refuse(List<PendingBatch> batches, Refusal refusal) {
@@ -77,14 +96,28 @@ public final class Inbox {
   }
 
   /**
-   * Refuses all batches, but leaves the waiting ones in place. So an owner that wakes up and can
-   * still write seals no window without them.
+   * Refuses all batches, also those that the owner has taken, but leaves the waiting ones in place.
+   * So an owner that wakes up and can still write seals no window without them.
    */
   void turnAway(Refusal refusal) {
     synchronized (this) {
       closed = refusal;
     }
-    refuse(peekAll(), refusal);
+    suspend(refusal);
+  }
+
+  /** The same until {@link #resume}. */
+  void suspend(Refusal refusal) {
+    List<PendingBatch> all;
+    synchronized (this) {
+      suspended = refusal;
+      all = List.copyOf(unanswered);
+    }
+    refuse(all, refusal);
+  }
+
+  synchronized void resume() {
+    suspended = null;
   }
 
   /** Refuses all batches from now on, and returns those that were still waiting. */
