@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,7 +89,7 @@ class DefinitionsTest {
     assertThat(ViewDefinition.parse(Json.toBytes(saved))).isEqualTo(saved);
   }
 
-  private static void assertRefused(ThrowingCallable call, int status, String field) {
+  private static void assertRefused(ThrowingCallable call, int status, @Nullable String field) {
     assertThatThrownBy(call)
         .isInstanceOfSatisfying(
             Refusal.class,
