@@ -1,22 +1,26 @@
 // Sends the spooled batches that are not in memory: one at a time, paced, and only while live events flow. It keeps no process alive.
 import { randomInt } from "node:crypto";
-import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
-import { nowMs } from "./clock.js";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { correctDates, nowMs } from "./clock.js";
 import { encodeCoded } from "./coded.js";
 import { FileGone } from "./folder.js";
 import { connect } from "./link.js";
 import { Nodes } from "./nodes.js";
 import { detailCount, remainder } from "./outbox.js";
 import { DamagedFile, randomToken, STORED_FRAME } from "./spool-file.js";
-import { CODED_FORM, encodeRows, FROM_SPOOL, isCoded, NO_SEQUENCE, ROWS_FORM, SPOOL_SESSION, withHead } from "./wire.js";
+import { CODED_FORM, encodeRows, FROM_SPOOL, NO_SEQUENCE, ROWS_FORM, SPOOL_SESSION, withHead } from "./wire.js";
 
+/** @import { Dating } from "./clock.js" */
 /** @import { Folder } from "./folder.js" */
+/** @import { Keeper } from "./keeper.js" */
 /** @import { Link } from "./link.js" */
 /** @import { ClusterPin } from "./nodes.js" */
 /** @import { Outbox } from "./outbox.js" */
 /** @import { Settings } from "./settings.js" */
 /** @import { BatchName, Content, SpoolFile } from "./spool-file.js" */
 /** @import { Answer } from "./wire.js" */
+
+/** @typedef {{file: SpoolFile, position?: number | undefined, dating?: Dating | undefined}} Entry it has its batch's position if this process has recorded its events */
 
 const STUCK_MS = 20_000;
 const MIN_PAUSE_MS = 20;
@@ -40,14 +44,26 @@ export class Backlog {
   mustWait = false;
   /** @type {string | undefined} */
   liveNode;
+  // When the last try failed, and when the next is due after the last answer.
+  failedAtMs = -Infinity;
+  dueAtMs = -Infinity;
   #settings;
+  #pin;
   #folder;
+  #keeper;
   #outbox;
+  #wakeSender;
   #nodes;
-  /** @type {SpoolFile[]} */
-  #files = [];
-  #running = false;
+  /**
+   * Those that may have been sent go first, since the cluster remembers their names only for a time. Then a flush may wait for its own.
+   * @type {[Entry[], Entry[], Entry[]]}
+   */
+  #queues = [[], [], []];
+  #isRunning = false;
+  #isSending = false;
+  #isHurried = false;
   #stopped = false;
+  #endSleep = () => {};
   #session = randomToken();
   #sequence = 0;
   /** @type {{link: Link, session: string, takesCoded: boolean} | undefined} */
@@ -61,23 +77,42 @@ export class Backlog {
    * @param {Settings} settings
    * @param {ClusterPin} pin
    * @param {Folder} folder
+   * @param {Keeper} keeper
    * @param {Outbox} outbox
+   * @param {() => void} wakeSender
    */
-  constructor(settings, pin, folder, outbox) {
+  constructor(settings, pin, folder, keeper, outbox, wakeSender) {
     this.#settings = settings;
+    this.#pin = pin;
     this.#folder = folder;
+    this.#keeper = keeper;
     this.#outbox = outbox;
+    this.#wakeSender = wakeSender;
     this.#nodes = new Nodes(settings, pin);
   }
 
+  /** @param {Entry[]} entries */
+  add(entries) {
+    for (const entry of entries) this.#queueOf(entry).push(entry);
+    if (!this.#isRunning && this.hasWork()) void this.#run();
+  }
+
+  /** @param {Entry} entry */
+  #queueOf({ file, position }) {
+    return this.#queues[file.sentAs ? 0 : position === undefined ? 2 : 1];
+  }
+
+  hasWork() {
+    return this.#queues.some((queue) => queue.length > 0) || this.#isSending || this.#keeper.leftovers.needCluster;
+  }
+
   /**
-   * One that may have been sent goes first, since the cluster remembers its name only for a time.
-   * @param {SpoolFile} file
+   * A process that is closing cannot wait for a better moment.
+   * @param {boolean} isHurried
    */
-  add(file) {
-    if (file.sentAs) this.#files.unshift(file);
-    else this.#files.push(file);
-    if (!this.#running) void this.#run();
+  hurry(isHurried) {
+    this.#isHurried = isHurried;
+    if (isHurried) this.#endSleep();
   }
 
   stop() {
@@ -86,79 +121,125 @@ export class Backlog {
   }
 
   async #run() {
-    this.#running = true;
-    let pauseMs = randomInt(MAX_PAUSE_MS);
-    for (let file; (await this.#sleep(pauseMs)) && (file = this.#files.shift()); ) pauseMs = await this.#deliver(file);
+    this.#isRunning = true;
+    for (let pauseMs = this.#isHurried ? 0 : randomInt(MAX_PAUSE_MS); (await this.#sleep(pauseMs)) && this.hasWork(); ) {
+      const entry = this.#queues.find((queue) => queue.length > 0)?.shift();
+      this.#isSending = entry !== undefined;
+      pauseMs = await (entry ? this.#deliver(entry) : this.#learnCluster());
+      this.#isSending = false;
+    }
     this.#hangUp();
-    this.#running = false;
+    this.#isRunning = false;
   }
 
   /** @param {number} pauseMs */
   async #sleep(pauseMs) {
-    await sleep(pauseMs, undefined, { ref: false });
+    await new Promise((resolve) => {
+      this.#endSleep = () => resolve(undefined);
+      setTimeout(resolve, pauseMs).unref();
+    });
     return !this.#stopped;
   }
 
+  /** Returns how long to pause. */
   #rest() {
     this.#hangUp();
     return randomInt(MAX_PAUSE_MS / 2, MAX_PAUSE_MS);
   }
 
   /**
-   * Returns how long to pause.
-   * @param {SpoolFile} file
+   * @param {string} kind
+   * @param {unknown} failure
    */
-  async #deliver(file) {
+  #fail(kind, failure) {
+    this.failedAtMs = nowMs();
+    if (!this.#stopped) this.#settings.warn(kind, String(failure instanceof AggregateError ? failure.errors : failure));
+    return this.#rest();
+  }
+
+  /** A process that records nothing has no other link. */
+  async #learnCluster() {
     try {
-      return await this.#sendUntilAnswered(file, await this.#folder.read(file));
+      if (!this.#pin.cluster) await this.#connectFor(this.#session);
+      this.#keeper.lookIn(1);
+      return MIN_PAUSE_MS;
+    } catch (failure) {
+      this.#nodes.failed();
+      return this.#fail("finds spooled events, and no node that says whether they are for its cluster", failure);
+    }
+  }
+
+  /**
+   * Returns how long to pause.
+   * @param {Entry} entry
+   */
+  async #deliver(entry) {
+    const { file, position } = entry;
+    try {
+      return await this.#sendUntilAnswered(entry, await this.#keeper.call(() => this.#folder.read(file)));
     } catch (failure) {
       if (failure instanceof DamagedFile) {
-        await this.#folder.remove(file);
-        this.#outbox.settleSpooled(file.events, file.sentAs ? "unknown" : "dropped", failure.message);
+        await this.#keeper.submit(() => this.#folder.remove(file));
+        this.#outbox.settleSpooled(position, file.events, file.sentAs ? "unknown" : "dropped", failure.message);
       } else if (failure instanceof FileGone) {
-        this.#outbox.settleSpooled(file.events, "unknown", failure.message);
-        // If it had got a number, a later batch of that session would call it settled.
-        [this.#session, this.#sequence] = [randomToken(), 0];
+        if (file.leftIn) this.#outbox.adopt(-file.events);
+        else this.#outbox.settleSpooled(position, file.events, "unknown", failure.message);
+        this.#leaveSession();
       } else {
-        this.#settings.warn("cannot use its spool", String(failure));
-        this.#files.push(file);
-        return this.#rest();
+        this.#queues[2].push(entry);
+        return this.#fail("cannot use its spool", failure);
       }
       return 0;
     }
   }
 
+  /** For a file that may have a number, which a later batch of this session would call settled. */
+  #leaveSession() {
+    [this.#session, this.#sequence] = [randomToken(), 0];
+  }
+
   /**
-   * @param {SpoolFile} file
+   * @param {Entry} entry
    * @param {Content} content
    */
-  async #sendUntilAnswered(file, content) {
+  async #sendUntilAnswered(entry, content) {
+    const [folder, keeper] = [this.#folder, this.#keeper];
+    let { file } = entry;
     let attempts = file.sentAs ? 1 : 0;
-    for (let pauseMs = 0; await this.#sleep(pauseMs); pauseMs = this.#rest()) {
-      if (this.mustWait) continue;
+    for (let pauseMs = 0; await this.#sleep(pauseMs); ) {
+      if (this.mustWait) {
+        pauseMs = this.#isHurried ? MIN_PAUSE_MS : this.#rest();
+        continue;
+      }
       try {
         const { link, takesCoded } = await this.#connectFor(file.sentAs?.session ?? this.#session);
-        if (!(await this.#sleep(quietForMs(nowMs() + link.clock.offsetMs, link.windowMs)))) break;
-        const sentAs = file.sentAs ?? { session: this.#session, sequence: this.#sequence, stampMs: nowMs() + link.clock.offsetMs, form: takesCoded ? CODED_FORM : ROWS_FORM };
-        const frame = this.#frame(sentAs, content);
-        if (!file.sentAs) {
-          file = await this.#folder.rename(file, sentAs);
-          this.#sequence++;
-          if (!isCoded(frame)) this.#outbox.ignore(detailCount(content.events), takesCoded ? "a time in their batch is absurd" : "the cluster's upgrade is not finalized");
+        if ((pauseMs = this.#isHurried ? 0 : quietForMs(nowMs() + link.clock.offsetMs, link.windowMs))) continue;
+        const corrected = file.sentAs ? undefined : correctDates(content, entry.dating);
+        if (corrected) {
+          this.#requeue(entry, [corrected], await keeper.call(() => folder.replace(file, [corrected])));
+          return 0;
         }
-        await this.#folder.sync();
-        if (link.socket.destroyed) continue;
+        if (file.leftIn) file = await keeper.call(() => folder.take(file));
+        const sentAs = file.sentAs ?? { session: this.#session, sequence: this.#sequence, stampMs: nowMs() + link.clock.offsetMs, form: takesCoded ? CODED_FORM : ROWS_FORM };
+        if (!file.sentAs) {
+          file = await keeper.call(() => folder.rename(file, sentAs));
+          this.#sequence++;
+          if (!takesCoded) this.#outbox.ignore(detailCount(content.events), "the cluster's upgrade is not finalized");
+        }
+        await keeper.call(() => folder.sync());
+        if (link.socket.destroyed) throw new Error("it closed the connection");
         attempts++;
         const sentAtMs = nowMs();
-        link.socket.write(frame);
+        link.socket.write(this.#frame(sentAs, content));
         const answer = /** @type {Answer} */ (await this.#reply(sentAs.sequence));
-        const tookMs = nowMs() - sentAtMs;
-        await this.#settle(file, content, attempts, answer);
-        return Math.max(MIN_PAUSE_MS, 2 * tookMs, file.events / EVENTS_PER_MS, answer.intervalMs ?? 0);
+        pauseMs = Math.max(MIN_PAUSE_MS, 2 * (nowMs() - sentAtMs), file.events / EVENTS_PER_MS, answer.intervalMs ?? 0);
+        await this.#settle({ ...entry, file }, content, attempts, answer);
+        this.dueAtMs = nowMs() + pauseMs;
+        return pauseMs;
       } catch (failure) {
         if (failure instanceof FileGone) throw failure;
         this.#nodes.failed();
-        if (!this.#stopped) this.#settings.warn("holds its spooled events and keeps trying", String(failure instanceof AggregateError ? failure.errors : failure));
+        pauseMs = this.#fail("holds its spooled events and keeps trying", failure);
       }
     }
     return 0;
@@ -224,22 +305,37 @@ export class Backlog {
   }
 
   /**
-   * @param {SpoolFile} file
+   * The next batch calls this one settled, so what is left of it must have new files by then.
+   * @param {Entry} entry
    * @param {Content} content
    * @param {number} attempts
    * @param {Answer} answer
    */
-  async #settle(file, { events }, attempts, answer) {
-    const [parts, fate] = remainder({ events, attempts }, answer);
-    const leftOver = parts.flat().length;
+  async #settle(entry, { events }, attempts, answer) {
+    const [leftOver, fate] = remainder({ events, attempts }, answer);
+    const [{ file, position }, parts, count] = [entry, leftOver.map((part) => ({ events: part, offsetMs: 0 })), leftOver.flat().length];
     try {
-      const files = await this.#folder.replace(file, parts.map((part) => ({ events: part, offsetMs: 0 })));
-      files.forEach((part, index) => (part ? this.#files.unshift(part) : this.#outbox.settleSpooled(parts[index]?.length ?? 0, "dropped", "a part of their batch cannot be written")));
+      this.#requeue(entry, parts, await this.#keeper.call(() => this.#folder.settle(file, parts)));
     } catch (failure) {
-      this.#outbox.settleSpooled(leftOver, "unknown", String(failure));
+      this.#outbox.settleSpooled(position, count, "unknown", String(failure));
+      this.#leaveSession();
     }
-    this.#outbox.settleSpooled(file.events - answer.saved - leftOver, fate, answer.detail);
-    this.#outbox.saveSpooled(answer);
+    this.#outbox.settleSpooled(position, file.events - answer.saved - count, fate, answer.detail);
+    this.#outbox.saveSpooled(position, answer);
     if (answer.field === "stamp") this.#hangUp();
+  }
+
+  /**
+   * @param {Entry} entry
+   * @param {Content[]} parts
+   * @param {(SpoolFile | undefined)[]} files
+   */
+  #requeue({ position }, parts, files) {
+    for (const [index, { events, offsetMs }] of parts.entries()) {
+      const file = files[index];
+      if (file) this.#queueOf({ file, position }).unshift({ file, position });
+      else this.#outbox.unspool(position, { events, offsetMs, position: position ?? 0 });
+    }
+    if (files.includes(undefined)) this.#wakeSender();
   }
 }

@@ -1,5 +1,4 @@
 // The public client, which index.d.ts documents.
-import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "./clock.js";
 import { leavers, TIMEOUT_MS } from "./exit.js";
 import { faultOfAmount, LabelCache } from "./labels.js";
@@ -18,6 +17,9 @@ export { Labels } from "./labels.js";
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 // A close waits so long for the disk, however short its timeout.
 const DISK_MS = 1_000;
+// The backlog does not tell of its progress.
+const POLL_MS = 20;
+const MORE = new Set(["labels", "amount", "unit", "timeMs"]);
 
 /** @param {number | null} timeoutMs a signal's listener is passed the signal's name, and a callback null */
 const orDefault = (timeoutMs) => (timeoutMs === null || isNaN(timeoutMs) ? TIMEOUT_MS : Math.min(timeoutMs, LONGEST_TIMER_MS));
@@ -38,10 +40,7 @@ export class MagpieClient {
     settled: () => this.#outbox.settled(true),
     leave: (timeoutMs) => this.#leave(timeoutMs),
     stay: () => this.#sender.stay(),
-    stop: () => {
-      this.#stop();
-      this.#sender.spool?.stopAtExit();
-    },
+    stop: () => this.#stop(),
   };
 
   /** @param {Options} options */
@@ -55,10 +54,13 @@ export class MagpieClient {
   }
 
   /** @type {Declared["record"]} */
-  record(merchant, region, latencyUs, failed = false, last = undefined) {
+  record(merchant, region, latencyUs, failed = false, fifth = undefined) {
     const outbox = this.#outbox;
     let event;
     try {
+      const isMore = typeof failed === "object" && failed !== null && !(failed instanceof Error);
+      if (isMore && (fifth !== undefined || !Object.keys(failed).every((key) => MORE.has(key)))) throw new TypeError("failed must be true or false");
+      const last = isMore ? failed : fifth;
       const hasMore = typeof last === "object" && last !== null && !(last instanceof Date);
       const timeMs = hasMore ? last.timeMs : /** @type {number | undefined} */ (last);
       event = {
@@ -68,7 +70,7 @@ export class MagpieClient {
         merchant: ownCopy(checkName("merchant", merchant)),
         region: ownCopy(checkName("region", region)),
         latencyUs: checkNumber("latencyUs", latencyUs, 0, LATENCY_LIMIT_US),
-        failed: Boolean(failed),
+        failed: !isMore && Boolean(failed),
         details: hasMore || this.#hasLabels ? this.#detailsOf(hasMore ? last : {}) : undefined,
       };
     } catch (fault) {
@@ -118,7 +120,9 @@ export class MagpieClient {
     this.#sender.leave(orDefault(timeoutMs));
     await this.#until(() => this.#sender.isDone() || !leavers.has(this.#leaver), Math.max(orDefault(timeoutMs), spool ? DISK_MS : 0));
     this.#stop();
-    if (spool) await Promise.race([spool.stop(), sleep(DISK_MS, undefined, { ref: false })]);
+    let isReleased = !spool;
+    void spool?.stop().then(() => (isReleased = true));
+    await this.#until(() => isReleased, DISK_MS);
     return this.stats();
   }
 
@@ -159,11 +163,13 @@ export class MagpieClient {
     return new Promise((resolve) => {
       const end = () => {
         clearTimeout(timer);
+        clearInterval(poll);
         this.#waiters.delete(check);
         resolve();
       };
       const check = () => isOver() && end();
       const timer = setTimeout(end, timeoutMs);
+      const poll = this.#sender.spool && setInterval(check, POLL_MS);
       this.#waiters.add(check);
       check();
     });

@@ -23,6 +23,24 @@ const fits = (offsetMs, leastMs, mostMs, slackMs = TOLERANCE_MS) => offsetMs >= 
  */
 export const offsetBy = (clock) => clock?.offsetMs ?? systemOffsetMs();
 
+/** @type {(events: Event[], offsetMs: number) => number[]} */
+export const datesOf = (events, offsetMs) => events.map((event) => event.timeMs ?? event.recordedMs + offsetMs);
+
+/** @typedef {{former: ClusterClock | undefined, later?: ClusterClock}} Dating the greetings before and after the spool had to date some events */
+
+/**
+ * The events and their offset as if they had waited in the buffer for the later greeting, unless that changes little.
+ * @param {{events: Event[], offsetMs: number, undated?: boolean[] | undefined}} dated
+ * @param {Dating | undefined} dating
+ */
+export function correctDates({ events, offsetMs, undated }, dating) {
+  if (!dating?.later || !undated) return undefined;
+  const corrected = { events: events.map((event, at) => ({ ...event, timeMs: undated[at] ? undefined : event.timeMs })), offsetMs: dating.later.offsetMs };
+  dating.later.adopt(corrected.events, dating.former);
+  const before = datesOf(events, offsetMs);
+  return datesOf(corrected.events, corrected.offsetMs).every((dateMs, at) => Math.abs(dateMs - (before[at] ?? 0)) <= TOLERANCE_MS) ? undefined : corrected;
+}
+
 export class ClusterClock {
   #systemOffsetMs = systemOffsetMs();
   #heardAtMs;
@@ -80,7 +98,7 @@ export class ClusterClock {
   }
 
   /**
-   * Gives each event its final date by the last greeting's clock, or else by the system's.
+   * Gives each event a date by the last greeting's clock, or else by the system's.
    * If the system's clock has since gone further than the monotonic one, the host was suspended, unless that step only set the clock right.
    * @param {ClusterClock | undefined} clock
    * @param {Event[]} events

@@ -1,7 +1,8 @@
 // Encodes events in form 6, as docs/design/binary-protocol.md specifies it.
 import { widthOf, zigzag } from "./bytes.js";
+import { datesOf } from "./clock.js";
 import { NameList } from "./list.js";
-import { CODED_FORM, encodeRows, FAILED, NO_LABELS, startBatch } from "./wire.js";
+import { CODED_FORM, FAILED, NO_LABELS, startBatch } from "./wire.js";
 
 /** @import { FrameWriter } from "./bytes.js" */
 /** @import { Event, Head } from "./wire.js" */
@@ -18,6 +19,8 @@ const SINGLE = 2 ** 15 - 1;
 const EVENTS_FOR_EACH_SPARED = 64;
 /** A number holds any step between times that are nearer to zero, also in zigzag. */
 const NEAR_MS = 2 ** 50;
+/** Of a step between other times, a number holds so many low bits. */
+const MOST_LOW_BITS = 48;
 
 /**
  * A spooled batch is encoded anew for each try, so the same events without a list must give the same bytes in every release.
@@ -28,8 +31,6 @@ const NEAR_MS = 2 ** 50;
  * @param {NameList | undefined} held without one it asks for no list
  */
 export function encodeCoded(head, backlog, events, offsetMs, held, usesList = true) {
-  const times = events.map((event) => event.timeMs ?? event.recordedMs + offsetMs);
-  if (times.some((timeMs) => Math.abs(timeMs) >= NEAR_MS)) return encodeRows(head, events, offsetMs);
   // Without events it uses no list, so that it cannot be refused for one.
   const used = held && usesList && events.length > 0 ? held : new NameList();
   const out = startBatch(CODED_FORM, head, 256 + 6 * events.length).unsigned(Math.min(backlog, 2 ** 31 - 1));
@@ -49,7 +50,7 @@ export function encodeCoded(head, backlog, events, offsetMs, held, usesList = tr
   if (events.length > 0) {
     const labelled = events.some(({ details }) => details !== undefined && details.tuple !== NO_LABELS);
     const priced = events.some(({ details }) => details?.unit !== undefined);
-    writeTimes(out, times, (labelled ? HAS_LABELS : 0) | (priced ? HAS_AMOUNTS : 0));
+    writeTimes(out, datesOf(events, offsetMs), (labelled ? HAS_LABELS : 0) | (priced ? HAS_AMOUNTS : 0));
     const leastUs = events.reduce((least, event) => Math.min(least, event.latencyUs), Infinity);
     writeRice(out.unsigned(leastUs), events.map((event) => event.latencyUs - leastUs));
     writeSparse(out.unsigned(0), events.map((event) => regions.get(event.region) ?? 0), widthOf(regions.size - 1));
@@ -87,7 +88,16 @@ function indexesOf(names) {
 function writeTimes(out, times, options) {
   const steps = times.slice(1).map((timeMs, before) => timeMs - (times[before] ?? 0));
   const signed = steps.some((step) => step < 0);
-  writeRice(out.unsigned(options | (signed ? SIGNED_STEPS : 0)).signed(times[0] ?? 0), signed ? steps.map(zigzag) : steps);
+  out.unsigned(options | (signed ? SIGNED_STEPS : 0)).signed(times[0] ?? 0);
+  if (steps.length === 0 || times.every((timeMs) => Math.abs(timeMs) < NEAR_MS)) return writeRice(out, signed ? steps.map(zigzag) : steps);
+  const exact = times.slice(1).map((timeMs, before) => BigInt(timeMs) - BigInt(times[before] ?? 0)).map((step) => (signed ? (step << 1n) ^ (step >> 63n) : step));
+  const k = Math.min(lowBitsFor(exact.map(Number)), MOST_LOW_BITS);
+  return writeSplit(out, k, exact.map((step) => Number(BigInt.asUintN(k, step))), exact.map((step) => Number(step >> BigInt(k))));
+}
+
+/** @param {number[]} values */
+function lowBitsFor(values) {
+  return widthOf(Math.max(1, values.reduce((sum, value) => sum + value) / values.length)) - 1;
 }
 
 /**
@@ -96,9 +106,18 @@ function writeTimes(out, times, options) {
  */
 function writeRice(out, values) {
   if (values.length === 0) return;
-  const k = widthOf(Math.max(1, values.reduce((sum, value) => sum + value) / values.length)) - 1;
+  const k = lowBitsFor(values);
   const unit = 2 ** k;
-  const highs = values.map((value) => Math.floor(value / unit));
+  writeSplit(out, k, values, values.map((value) => Math.floor(value / unit)));
+}
+
+/**
+ * @param {FrameWriter} out
+ * @param {number} k
+ * @param {number[]} values of which only the lowest k bits count
+ * @param {number[]} highs their other bits
+ */
+function writeSplit(out, k, values, highs) {
   out.unsigned(k).unsigned(Math.ceil(highs.reduce((sum, high) => sum + high + 1, 0) / 8)).column(values, k);
   for (let high of highs) {
     for (; high >= 16; high -= 16) out.bits(0, 16);

@@ -1,122 +1,215 @@
-// The spool's files. Each process has a folder of its own, beside those of the source's other processes.
-// A file changes its state or its folder by one rename, which has one winner. So there are no locks, and a wrong guess that a process is dead counts no event twice.
+// This process's files in the spool. Only the keeper's jobs may call it, one at a time.
+// A process has a folder and a lock for as long as it has files. A file changes its state by one rename. docs/design/spool.md has the names.
 import { createHash } from "node:crypto";
-import { rmdirSync, utimesSync } from "node:fs";
-import fs from "node:fs/promises";
 import { basename, dirname, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "./clock.js";
+import { Disk, hasCode, ignore } from "./disk.js";
 import { decodeContent, diskBytes, encodeContent, fileFor, nameOf, parseName, randomToken } from "./spool-file.js";
 
+/** @import { ClusterPin } from "./nodes.js" */
+/** @import { Settings } from "./settings.js" */
 /** @import { BatchName, Content, SpoolFile } from "./spool-file.js" */
 
-const OWNER = /^[0-9a-f]{16}$/;
-// A folder whose time has not changed for so long has no live owner.
-const ORPHANED_MS = 5_000;
 const MIN_MEASURE_GAP_MS = 1_000;
 const MAX_MEASURE_GAP_MS = 30_000;
+const RETRY_MS = 250;
+const TRIES = 3;
+// Linux's numbers for NFS, CIFS, SMB, Ceph, 9P and FUSE.
+const SHARED_DISKS = [0x6969, 0xff534d42, 0xfe534d42, 0x00c36400, 0x01021997, 0x65735546];
 
-/** Another process may have the file, so this one must not send its events under a new name. */
+/** Something else has removed the file. */
 export class FileGone extends Error {}
 
 export class Folder {
-  #shared;
+  /** As the file system sees this process. */
+  user = process.geteuid?.() ?? 0;
   #mostBytes;
-  #isNew = false;
+  #pin;
+  #warn;
+  /** @type {string | undefined} the path that its lock and its folder begin with, while it has them */
+  #owner;
+  #isChecked = false;
+  #wasDisturbed = false;
+  /** @type {Set<string>} the other folders that the next sync must cover */
+  #changed = new Set();
+  /** @type {SpoolFile[]} those that could not be removed */
+  #settled = [];
   #usedBytes = 0;
   #measureAtMs = 0;
-  /** @type {Map<string, {timeMs: number, sinceMs: number}>} for each other folder: its time, and since when it has had that */
-  #watched = new Map();
 
   /**
    * @param {string} spool
-   * @param {string} source
-   * @param {number} mostBytes
+   * @param {Pick<Settings, "source" | "spoolBytes" | "warn">} settings
+   * @param {ClusterPin} pin
    */
-  constructor(spool, source, mostBytes) {
-    this.#shared = join(spool, `node-${createHash("sha256").update(source).digest("hex").slice(0, 16)}`);
-    this.path = join(this.#shared, randomToken());
-    this.#mostBytes = mostBytes;
+  constructor(spool, { source, spoolBytes, warn }, pin) {
+    this.spool = spool;
+    this.disk = Disk.open(spool);
+    /** The names of all the source's folders and locks begin with this. */
+    this.stem = join(spool, `node-${createHash("sha256").update(source).digest("hex").slice(0, 16)}`);
+    this.path = this.#newOwner();
+    this.#mostBytes = spoolBytes;
+    this.#pin = pin;
+    this.#warn = warn;
+  }
+
+  /** As folders' names have it. */
+  cluster() {
+    return this.#pin.cluster?.replace(/[^A-Za-z0-9_-]/g, "_").slice(0, 64);
+  }
+
+  /** Throws unless files can be locked, written and synced. It leaves nothing behind, since the next process may be another user's. */
+  async check() {
+    const firstMade = await this.disk.call("makeFolder", this.spool, true);
+    try {
+      await this.#discard(await this.#draft("trial.tmp", Buffer.alloc(1)));
+      await this.sync();
+      this.#isChecked = true;
+      if (SHARED_DISKS.includes(await this.disk.call("kindOfDisk", this.spool))) {
+        this.#warn("has its spool on a shared disk", "it cannot tell whether a process on another host lives, so no other host may use that folder");
+      }
+    } finally {
+      await this.tidy();
+      for (let folder = this.spool; firstMade && folder.length >= firstMade.length; folder = dirname(folder)) await this.disk.call("removeFolder", folder).catch(() => {});
+    }
   }
 
   /**
-   * If it throws there is no file. The caller syncs the folder.
+   * If it throws there is no file, nor if that is not wanted once its bytes are synced. The caller syncs the folder.
    * @param {Content} content
    * @param {BatchName | undefined} sentAs
    */
-  async write(content, sentAs) {
+  async write(content, sentAs, isWanted = () => true) {
+    if (!this.#isChecked) await this.check();
     await this.#checkRoom(1);
-    const data = await encodeContent(content);
+    const data = encodeContent(content);
     const file = fileFor(data, content.events.length, sentAs);
     await this.#checkRoom(diskBytes(file));
     const draft = await this.#draft(`${file.id}.tmp`, data);
-    await fs.rename(draft, this.#pathOf(file)).catch((failure) => discardAndThrow(draft, failure));
+    if (!isWanted()) return this.#discard(draft).then(() => undefined);
+    await this.#move(draft, this.#pathOf(file)).catch((failure) => this.#discardAndThrow(draft, failure));
     this.#usedBytes += diskBytes(file);
     return file;
   }
 
   /** @param {SpoolFile} file */
   async read(file) {
-    return decodeContent(await fs.readFile(this.#pathOf(file)).catch(throwAsGone), file);
+    return decodeContent(await this.disk.call("read", this.#pathOf(file)).catch(throwAsGone), file);
   }
 
   /**
+   * If it throws, the file has its old name. The caller syncs the folder.
    * @param {SpoolFile} file
-   * @param {BatchName | undefined} sentAs
+   * @param {BatchName} sentAs
    * @returns {Promise<SpoolFile>}
    */
   async rename(file, sentAs) {
-    const renamed = { ...file, sentAs };
-    await fs.rename(this.#pathOf(file), this.#pathOf(renamed)).catch(throwAsGone);
+    await this.#noteCluster();
+    await this.#move(this.#pathOf(file), this.#pathOf({ ...file, sentAs }));
+    return { ...file, sentAs };
+  }
+
+  /**
+   * For a batch that no try can have saved. It returns once that is durable, however long the disk fails.
+   * @param {SpoolFile} file
+   * @returns {Promise<SpoolFile>}
+   */
+  async makeNew(file) {
+    const renamed = { ...file, sentAs: undefined };
+    await this.#persist(() => this.#move(this.#pathOf(file), this.#pathOf(renamed)));
+    await this.#persist(() => this.sync());
     return renamed;
   }
 
   /**
-   * A file that stays behind is only sent again under its name.
+   * If that fails, `tidy` tries again. A file that stays behind is only sent again under its name.
    * @param {SpoolFile} file
    */
-  remove(file) {
-    return discard(this.#pathOf(file));
+  async remove(file) {
+    await this.disk.call("remove", this.#pathOf(file)).catch(ignore("ENOENT")).catch(() => this.#settled.push(file));
   }
 
-  /** A new folder's parents are synced only here, so that a slow disk gets the first file sooner. */
+  /** A new folder's parent is synced only here, so that a slow disk gets the first file sooner. */
   async sync() {
-    for (const folder of this.#isNew ? [dirname(this.#shared), this.#shared, this.path] : [this.path]) await syncFolder(folder).catch(throwAsGone);
-    this.#isNew = false;
+    await this.#noteCluster();
+    await this.syncFolder(this.path).catch(throwAsGone);
+    for (const folder of this.#changed) {
+      await this.syncFolder(folder).catch(ignore("ENOENT"));
+      this.#changed.delete(folder);
+    }
   }
 
   /**
-   * Puts the events that a final answer left over in the place of their batch. A part that cannot be written has no file.
-   * If it throws, the parts must not be sent. Renaming the batch to TOKEN.split decides for all of them, and whoever adopts that file finishes the job.
+   * Windows and some file systems have no such call.
+   * @param {string} folder
+   */
+  async syncFolder(folder) {
+    if (process.platform !== "win32") await this.disk.call("syncFolder", folder).catch(ignore("EINVAL", "ENOTSUP"));
+  }
+
+  /**
+   * Puts the events that a final answer left over in the place of their batch, as `replace` does.
    * @param {SpoolFile} file
    * @param {Content[]} parts
    * @returns {Promise<(SpoolFile | undefined)[]>}
    */
-  async replace(file, parts) {
+  async settle(file, parts) {
     if (parts.length === 0) return this.remove(file).then(() => []);
-    if (parts[0]?.events.length === file.events) return [await this.rename(file, undefined)];
+    return parts[0]?.events.length === file.events ? [await this.makeNew(file)] : this.replace(file, parts);
+  }
+
+  /**
+   * Puts new files in the place of one whose events no try can save. A part that cannot be written has none, and memory must keep it.
+   * Renaming the file to TOKEN.split decides for all parts, and whoever adopts that finishes the job. It returns as `makeNew` does.
+   * @param {SpoolFile} file
+   * @param {Content[]} parts
+   */
+  async replace(file, parts) {
     const token = randomToken();
     const files = [];
-    for (const part of parts) files.push(await this.#writePart(part, token).catch(() => undefined));
-    const marker = join(this.path, `${token}.split`);
-    await fs.rename(this.#pathOf(file), marker).catch(throwAsGone);
-    await this.sync();
-    for (const part of files) {
-      if (part) await fs.rename(join(this.path, `${part.id}.${token}.part`), this.#pathOf(part)).catch(throwAsGone);
+    for (const part of parts) files.push(await this.#writePart(part, token));
+    const written = files.filter((part) => part !== undefined);
+    try {
+      await this.#persist(() => this.sync());
+      await this.#persist(() => this.#move(this.#pathOf(file), join(this.path, `${token}.split`)));
+    } catch (gone) {
+      for (const part of written) await this.#discard(join(this.path, `${part.id}.${token}.part`));
+      throw gone;
     }
-    await this.sync();
-    await discard(marker);
+    await this.#persist(() => this.sync());
+    // If something else has removed one, that shows when it is to be sent.
+    for (const part of written) await this.#persist(() => this.#move(join(this.path, `${part.id}.${token}.part`), this.#pathOf(part))).catch(() => {});
+    await this.#persist(() => this.sync());
+    await this.#persist(() => this.disk.call("remove", join(this.path, `${token}.split`)).catch(ignore("ENOENT")));
     return files;
   }
 
   /**
+   * It may exceed the spool's limit.
    * @param {Content} content
    * @param {string} token
    */
-  async #writePart(content, token) {
-    const data = await encodeContent(content);
+  #writePart(content, token) {
+    const data = encodeContent(content);
     const file = fileFor(data, content.events.length, undefined);
-    await this.#draft(`${file.id}.${token}.part`, data);
-    return file;
+    return this.#persist(() => this.#draft(`${file.id}.${token}.part`, data), TRIES).then(() => file, () => undefined);
+  }
+
+  /**
+   * To the rest of the client, a disk that fails here is one that is slow.
+   * @param {() => Promise<unknown>} step
+   */
+  async #persist(step, tries = Infinity) {
+    for (let count = 1; ; count++) {
+      try {
+        return await step();
+      } catch (failure) {
+        this.#warn("cannot use its spool", String(failure));
+        if (failure instanceof FileGone || count >= tries) throw failure;
+      }
+      await sleep(RETRY_MS, undefined, { ref: false });
+    }
   }
 
   /**
@@ -125,14 +218,10 @@ export class Folder {
    * @param {Buffer} data
    */
   async #draft(name, data) {
-    await this.#make();
+    await this.make();
     const path = join(this.path, name);
-    await fs.writeFile(path, data, { flag: "wx", flush: true }).catch((failure) => discardAndThrow(path, failure));
+    await this.disk.call("write", path, data).catch((failure) => this.#discardAndThrow(path, failure));
     return path;
-  }
-
-  async #make() {
-    if (await fs.mkdir(this.path, { recursive: true, mode: 0o700 })) this.#isNew = true;
   }
 
   /**
@@ -142,148 +231,168 @@ export class Folder {
   async #checkRoom(moreBytes) {
     const beganMs = nowMs();
     if (beganMs >= this.#measureAtMs) {
-      this.#usedBytes = 0;
-      for (const folder of [this.path, ...(await this.#others())]) {
-        for await (const name of eachName(folder)) {
-          const file = parseName(name);
-          this.#usedBytes += file ? diskBytes(file) : 0;
-        }
+      let bytes = 0;
+      for (const name of await this.namesIn(this.spool)) {
+        if (!name.startsWith(`${basename(this.stem)}.`) || name.endsWith(".lock")) continue;
+        const files = (await this.filesIn(join(this.spool, name)).catch(ignore("EACCES"))) ?? [];
+        bytes += files.reduce((sum, file) => sum + diskBytes(file), 0);
       }
+      this.#usedBytes = bytes;
       this.#measureAtMs = nowMs() + Math.min(Math.max(100 * (nowMs() - beganMs), MIN_MEASURE_GAP_MS), MAX_MEASURE_GAP_MS);
     }
     if (this.#usedBytes + moreBytes > this.#mostBytes) throw new Error(`it has reached its limit of ${this.#mostBytes} bytes`);
   }
 
-  showLife() {
-    return touch(this.path).catch(() => {});
+  exists() {
+    return this.#owner !== undefined;
   }
 
-  /** Lets the next process adopt what is left at once. */
-  release() {
-    return fs.utimes(this.path, 0, 0).then(() => fs.rmdir(this.path)).catch(() => {});
-  }
-
-  /** Likewise, once the event loop has ended. */
-  releaseAtExit() {
-    try {
-      utimesSync(this.path, 0, 0);
-      rmdirSync(this.path);
-    } catch {
-      // It has files, or was never made.
-    }
-  }
-
-  /** No two clocks are compared, since a folder's time only has to change. */
-  async orphans() {
-    const before = this.#watched;
-    this.#watched = new Map();
-    for (const folder of await this.#others()) {
-      const [now, timeMs] = [nowMs(), (await fs.stat(folder).catch(() => undefined))?.mtimeMs];
-      const seen = before.get(folder);
-      if (timeMs !== undefined) this.#watched.set(folder, seen?.timeMs === timeMs ? seen : { timeMs, sinceMs: now });
-    }
-    return [...this.#watched].filter(([folder, seen]) => seen.timeMs === 0 || (seen === before.get(folder) && nowMs() - seen.sinceMs >= ORPHANED_MS)).map(([folder]) => folder);
+  /** Whether no other process can have taken a file, so that one which is gone was deleted. */
+  async isUndisturbed() {
+    return !this.#wasDisturbed && this.exists() && (await this.#isThere(`${this.#owner}.lock`));
   }
 
   /**
-   * Moves each of its files that no other process takes first, the oldest first.
-   * @param {string} orphan
-   * @returns {AsyncGenerator<SpoolFile>}
+   * Unless it exists. To make it out of another folder takes no room on the disk.
+   * @param {string} [outOf]
    */
-  async *adopt(orphan) {
-    await this.#make().catch(async () => {
-      // A full disk has no room for another folder.
-      await touch(orphan);
-      await fs.rename(orphan, this.path);
-      orphan = this.path;
-    });
-    await clearDrafts(orphan);
-    for (const name of (await namesIn(orphan)).sort()) {
-      const file = parseName(name);
-      if (file && (await moveIfThere(join(orphan, name), this.#pathOf(file)))) yield file;
+  async make(outOf) {
+    if (this.#owner && !(await this.disk.call("stat", this.path))) {
+      this.#wasDisturbed = !(await this.isUndisturbed());
+      await this.release();
     }
-    await fs.rmdir(orphan).catch(() => {});
+    if (!this.#owner) {
+      this.#owner = await this.#newLock();
+      this.path = this.#pathFor(this.#owner);
+      this.#changed.add(this.spool);
+      try {
+        this.user = (await this.disk.call("stat", `${this.#owner}.lock`))?.user ?? this.user;
+        await (outOf ? this.#move(outOf, this.path) : this.disk.call("makeFolder", this.path, false));
+      } catch (failure) {
+        await this.release();
+        throw failure;
+      }
+    }
+    await this.#noteCluster();
   }
 
-  async #others() {
-    return (await namesIn(this.#shared)).filter((name) => name !== basename(this.path) && OWNER.test(name)).map((name) => join(this.#shared, name));
+  async #newLock() {
+    for (let count = 0; ; count++) {
+      try {
+        const owner = this.#newOwner();
+        await this.disk.call("makeFolder", this.spool, true);
+        // Nobody would find files in a folder that cannot be listed.
+        await this.disk.call("list", this.spool);
+        await this.disk.call("lock", `${owner}.lock`, `${this.#newOwner()}.lock`);
+        return owner;
+      } catch (failure) {
+        // Another process may have come between. For a socket, Node reports a missing folder as a forbidden one.
+        if (count >= TRIES || !hasCode(failure, "ENOENT", "EACCES")) throw failure;
+      }
+    }
+  }
+
+  /** It comes before any file says that it was sent. */
+  async #noteCluster() {
+    const path = this.#owner ? this.#pathFor(this.#owner) : this.path;
+    if (path === this.path) return;
+    this.#changed.add(this.spool);
+    await this.#move(this.path, path).catch(ignoreGone);
+    this.path = path;
+  }
+
+  /**
+   * Moves it here from another process's folder.
+   * @param {SpoolFile} file
+   * @returns {Promise<SpoolFile>}
+   */
+  async take(file) {
+    await this.make();
+    const taken = { ...file, leftIn: undefined };
+    this.#changed.add(file.leftIn ?? this.path).add(this.spool);
+    await this.#move(this.#pathOf(file), this.#pathOf(taken));
+    return taken;
+  }
+
+  /** Gives the folder up if it is empty. */
+  async tidy() {
+    if (!this.#owner) return;
+    for (const file of this.#settled.splice(0)) await this.remove(file);
+    await this.#noteCluster().then(() => this.disk.call("removeFolder", this.path)).then(() => this.release(), () => {});
+  }
+
+  /** Leaves what is there to the next process. */
+  async release() {
+    const owner = this.#owner;
+    this.#owner = undefined;
+    if (owner) await this.disk.call("unlock", `${owner}.lock`).catch(() => {});
+  }
+
+  /**
+   * A folder that cannot be read does not pass for an empty one.
+   * @param {string} folder
+   */
+  async namesIn(folder) {
+    return (await this.disk.call("list", folder).catch(ignore("ENOENT", "ENOTDIR"))) ?? [];
+  }
+
+  /** @param {string} folder */
+  async filesIn(folder) {
+    return (await this.namesIn(folder)).flatMap((name) => parseName(name) ?? []);
+  }
+
+  /**
+   * A rename that reports an error may have happened.
+   * @param {string} from
+   * @param {string} to
+   */
+  #move(from, to) {
+    return this.disk.call("rename", from, to).catch(async (failure) => ((await this.#isThere(to)) ? undefined : throwAsGone(failure)));
+  }
+
+  /** @param {string} path */
+  #isThere(path) {
+    return this.disk.call("stat", path).then(Boolean, () => false);
+  }
+
+  /** @param {string} path */
+  #discard(path) {
+    return this.disk.call("remove", path).catch(() => {});
+  }
+
+  /**
+   * @param {string} path
+   * @param {unknown} failure
+   */
+  #discardAndThrow(path, failure) {
+    return this.#discard(path).then(() => Promise.reject(failure));
+  }
+
+  #newOwner() {
+    return `${this.stem}.${randomToken()}`;
+  }
+
+  /** @param {string} owner */
+  #pathFor(owner) {
+    return this.cluster() ? `${owner}@${this.cluster()}` : owner;
   }
 
   /** @param {SpoolFile} file */
   #pathOf(file) {
-    return join(this.path, nameOf(file));
+    return join(file.leftIn ?? this.path, nameOf(file));
   }
 }
 
-/**
- * Finishes each split that was decided, and removes all other unfinished files.
- * @param {string} folder
- */
-async function clearDrafts(folder) {
-  const names = (await namesIn(folder)).filter((name) => /\.(tmp|part|split)$/.test(name));
-  for (const name of names) {
-    const [id, token, kind] = name.split(".");
-    if (kind !== "part" || !names.includes(`${token}.split`)) continue;
-    await syncFolder(folder);
-    await moveIfThere(join(folder, name), join(folder, `${id}.new`));
-  }
-  for (const name of names) await discard(join(folder, name));
-}
-
-/**
- * In small steps, since a folder may hold so many that the application would notice.
- * @param {string} folder
- */
-async function* eachName(folder) {
-  try {
-    for await (const entry of await fs.opendir(folder, { bufferSize: 1024 })) yield entry.name;
-  } catch {
-    // What cannot be listed holds nothing for this process.
-  }
-}
-
-/** @param {string} folder */
-async function namesIn(folder) {
-  const names = [];
-  for await (const name of eachName(folder)) names.push(name);
-  return names;
-}
-
-/**
- * Windows and some file systems have no such call.
- * @param {string} folder
- */
-async function syncFolder(folder) {
-  if (process.platform === "win32") return;
-  const handle = await fs.open(folder, "r");
-  try {
-    await handle.sync();
-  } catch (failure) {
-    if (!hasCode(failure, "EINVAL", "ENOTSUP")) throw failure;
-  } finally {
-    await handle.close();
-  }
-}
-
-/** @type {(from: string, to: string) => Promise<boolean>} */
-const moveIfThere = (from, to) => fs.rename(from, to).then(() => true, (failure) => (hasCode(failure, "ENOENT") ? false : Promise.reject(failure)));
-
-/** @type {(path: string) => Promise<void>} */
-const touch = (path) => fs.utimes(path, new Date(), new Date());
-
-/** @type {(path: string) => Promise<void>} */
-const discard = (path) => fs.unlink(path).catch(() => {});
-
-/** @type {(path: string, failure: unknown) => Promise<never>} */
-const discardAndThrow = (path, failure) => discard(path).then(() => Promise.reject(failure));
-
-/** @type {(failure: unknown, ...codes: string[]) => boolean} */
-const hasCode = (failure, ...codes) => codes.includes(/** @type {NodeJS.ErrnoException} */ (failure).code ?? "");
+/** @type {(failure: unknown) => undefined} for `catch` */
+export const ignoreGone = (failure) => {
+  if (!(failure instanceof FileGone)) throw failure;
+  return undefined;
+};
 
 /**
  * @param {unknown} cause
  * @returns {never}
  */
 function throwAsGone(cause) {
-  throw hasCode(cause, "ENOENT", "ENOTDIR") ? new FileGone("its file has been removed, or taken by another process", { cause }) : cause;
+  throw hasCode(cause, "ENOENT", "ENOTDIR") ? new FileGone("something else has removed their file", { cause }) : cause;
 }

@@ -82,9 +82,11 @@ export class MagpieClient {
   /**
    * Buffers a request that ended just now, or at `timeMs` since 1970. It never waits, and never throws.
    *
+   * For a request that succeeded, `More` may stand in the place of `failed`.
+   *
    * @returns false if the event will not be sent: it is invalid, the buffer is full, or the client is closed
    */
-  record(merchant: string, region: string, latencyUs: number | bigint, failed?: boolean, timeMsOrMore?: number | More): boolean;
+  record(merchant: string, region: string, latencyUs: number | bigint, failed?: boolean | More, timeMsOrMore?: number | More): boolean;
 
   /** Sends at once, and waits up to `timeoutMs` (10,000) until all earlier events are settled. */
   flush(timeoutMs?: number): Promise<Stats>;
@@ -93,7 +95,7 @@ export class MagpieClient {
 
   /**
    * Takes no more events, and waits up to `timeoutMs` (10,000) for receipts. What has none by then is `dropped` or `unknown`.
-   * With a spool it waits for two seconds at most, and leaves the rest `spooled`. It does not wait for the backlog.
+   * With a spool it gives up after two seconds without a receipt, and leaves the rest `spooled`. What earlier processes have left gets two seconds.
    */
   close(timeoutMs?: number): Promise<Stats>;
 }

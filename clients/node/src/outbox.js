@@ -2,17 +2,19 @@
 import { nowMs } from "./clock.js";
 import { WITHDRAWN_LIST } from "./wire.js";
 
+/** @import { Dating } from "./clock.js" */
 /** @import { Stats } from "./index.js" */
 /** @import { Settings } from "./settings.js" */
 /** @import { SpoolFile } from "./spool-file.js" */
 /** @import { Answer, Event } from "./wire.js" */
 
 /**
- * A batch's place in the spool. Only the keeper's jobs change it. With none of the first three set, it is still being written.
+ * A batch's place in the spool. With none of the first three set, it is still being written.
  * @typedef {object} Copy
  * @property {SpoolFile | undefined} file
  * @property {boolean} hasFailed there is certainly no file
  * @property {boolean} isTaken there may be one, which is not this process's
+ * @property {boolean} isDraft no file has its name yet, so the sender may still do without one
  * @property {number} madeAtMs
  */
 /**
@@ -23,6 +25,8 @@ import { WITHDRAWN_LIST } from "./wire.js";
  * @property {number} [partOf] the number under which its events were first sent, and refused
  * @property {number} [droppedBefore] how many events were dropped just before its first
  * @property {Copy | undefined} [copy]
+ * @property {boolean[] | undefined} [undated] as in its content
+ * @property {Dating | undefined} [dating]
  */
 /** @typedef {Batch & {frame: Buffer, listId: string, stampMs: number, attempts: number, sentAtMs: number, inFlight: boolean, parts?: Batch[]}} SentBatch */
 
@@ -34,8 +38,8 @@ const EVENT_BYTES = 290;
 // Events that were spooled longer ago belong to windows that have closed.
 const RECENT_MS = 10_000;
 
-/** @returns {Copy} */
-export const newCopy = () => ({ file: undefined, hasFailed: false, isTaken: false, madeAtMs: nowMs() });
+/** @type {(isDraft: boolean) => Copy} */
+export const newCopy = (isDraft) => ({ file: undefined, hasFailed: false, isTaken: false, isDraft, madeAtMs: nowMs() });
 
 /** @type {(batch: Batch) => boolean} whether a file may hold its events */
 export const hasCopy = ({ copy }) => copy !== undefined && !copy.hasFailed;
@@ -64,6 +68,8 @@ export class Outbox {
   #evicting = new Set();
   /** @type {{copy: Copy, events: number}[]} those that were evicted since the last batch was numbered */
   #evicted = [];
+  /** @type {Map<number, number>} by their batches' positions, how many of this process's own events are in the backlog */
+  #inBacklog = new Map();
   #settings;
   /** Here `pending` is all that is in memory, and `spooled` only what is not. */
   #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0, ignored: 0, spooled: 0 };
@@ -76,7 +82,7 @@ export class Outbox {
 
   /** @param {Event} event */
   add(event) {
-    if (this.closed || this.#counts.pending >= this.#settings.maxPending) {
+    if (this.closed || (this.#counts.pending >= this.#settings.maxPending && !this.#canMakeRoom())) {
       this.#counts.dropped++;
       if (!this.closed) this.#drops.set(this.accepted, (this.#drops.get(this.accepted) ?? 0) + 1);
       this.#settings.warn("drops events", this.closed ? "it is closed" : "its buffer is full");
@@ -90,6 +96,12 @@ export class Outbox {
     this.accepted++;
     this.#counts.pending++;
     return true;
+  }
+
+  /** The sender is about to evict the first ready batches that are on disk. */
+  #canMakeRoom() {
+    const unwritten = this.ready.findIndex((batch) => !batch.copy?.file);
+    return this.#counts.pending - eventsIn(this.ready.slice(0, unwritten < 0 ? undefined : unwritten)) < this.#settings.maxPending;
   }
 
   /** @param {string} fault */
@@ -110,15 +122,22 @@ export class Outbox {
   /**
    * For a batch that went in rows, which have no place for labels and amounts.
    * @param {Batch} batch
-   * @param {string} reason
    */
-  stripDetails({ events }, reason) {
-    this.ignore(detailCount(events), reason);
+  stripDetails({ events }) {
+    this.ignore(detailCount(events), "the cluster's upgrade is not finalized");
     for (const event of events) event.details = undefined;
   }
 
   inMemory() {
     return this.#counts.pending;
+  }
+
+  holdsEvents() {
+    return this.#counts.pending > 0 || this.#evicting.size > 0;
+  }
+
+  hasBacklogOfItsOwn() {
+    return this.#evicting.size > 0 || this.#inBacklog.size > 0;
   }
 
   /** @returns {Batch[]} */
@@ -163,6 +182,7 @@ export class Outbox {
     this.#drops.delete(position);
     const [nextDrop = Infinity] = this.#drops.keys();
     const events = this.buffer.splice(0, Math.min(mostEvents, nextDrop - position));
+    /** @type {Batch} */
     const batch = { position, events, offsetMs, droppedBefore };
     this.ready.push(batch);
     return batch;
@@ -204,38 +224,68 @@ export class Outbox {
   }
 
   /**
-   * Counts an evicted batch, once no job is left for its copy.
+   * Counts an evicted batch, once no job is left for its copy. Memory takes it back if it has come to have no file.
    * @param {Batch} batch
    */
   handOver(batch) {
+    const { events, offsetMs, position, undated, dating } = batch;
     if (!this.#evicting.delete(batch)) return;
-    this.adopt(batch.events.length);
-    if (!batch.copy?.file) this.settleSpooled(batch.events.length, hasCopy(batch) ? "unknown" : "dropped", "the spool has no file for them");
+    this.#countSpooled(position, events.length);
+    if (!hasCopy(batch)) this.unspool(position, { events, offsetMs, position, undated, dating });
+    else if (!batch.copy?.file) this.settleSpooled(position, events.length, "unknown", "another process may have their file");
+  }
+
+  /**
+   * For events of the backlog that no file has.
+   * @param {number | undefined} position
+   * @param {Batch} batch
+   */
+  unspool(position, batch) {
+    if (this.abandoned) return;
+    this.#countSpooled(position, -batch.events.length);
+    this.#counts.pending += batch.events.length;
+    this.ready.push(batch);
   }
 
   /** @param {number} events */
   adopt(events) {
-    if (!this.abandoned) this.#counts.spooled += events;
+    this.#countSpooled(undefined, events);
   }
 
-  /** @param {Answer} answer */
-  saveSpooled({ saved, redated }) {
+  /**
+   * @param {number | undefined} position
+   * @param {Answer} answer
+   */
+  saveSpooled(position, { saved, redated }) {
     if (this.abandoned) return;
-    this.#counts.spooled -= saved;
+    this.#countSpooled(position, -saved);
     this.#counts.saved += saved;
     this.#counts.redated += redated;
   }
 
   /**
+   * @param {number | undefined} position
    * @param {number} lost
    * @param {"dropped" | "refused" | "unknown"} fate
    * @param {string} reason
    */
-  settleSpooled(lost, fate, reason) {
+  settleSpooled(position, lost, fate, reason) {
     if (this.abandoned || lost === 0) return;
-    this.#counts.spooled -= lost;
+    this.#countSpooled(position, -lost);
     this.#counts[fate] += lost;
     this.#settings.warn(`counts events as ${fate}`, `${lost} of them, since ${reason}`);
+  }
+
+  /**
+   * @param {number | undefined} position that of their batch, if this process has recorded them
+   * @param {number} events
+   */
+  #countSpooled(position, events) {
+    if (this.abandoned) return;
+    this.#counts.spooled += events;
+    if (position === undefined) return;
+    this.#inBacklog.set(position, (this.#inBacklog.get(position) ?? 0) + events);
+    if (this.#inBacklog.get(position) === 0) this.#inBacklog.delete(position);
   }
 
   /**
@@ -247,7 +297,7 @@ export class Outbox {
     const [parts, fate] = remainder(batch, answer);
     const lost = batch.events.length - answer.saved - parts.flat().length;
     const { offsetMs, position, partOf = answer.sequence } = batch;
-    batch.parts = parts.map((events) => ({ events, offsetMs, position, partOf, copy: hasCopy(batch) ? newCopy() : undefined }));
+    batch.parts = parts.map((events) => ({ events, offsetMs, position, partOf, copy: hasCopy(batch) ? newCopy(false) : undefined }));
     this.ready.push(...batch.parts);
     this.sent.delete(answer.sequence);
     this.#counts.saved += answer.saved;
@@ -258,10 +308,11 @@ export class Outbox {
     return lost > 0 && fate === "unknown";
   }
 
-  /** How many events were accepted before the first that is in memory, or with `orSpooled` only there. */
+  /** How many events were accepted before the first that has no fate, or with `orSpooled` no file either. */
   settled(orSpooled = false) {
-    const open = this.batches().filter((batch) => batch.events.length > 0 && !(orSpooled && batch.copy?.file));
-    return open.reduce((least, batch) => Math.min(least, batch.position), this.accepted - this.buffer.length);
+    const open = [...this.batches(), ...this.#evicting].filter((batch) => batch.events.length > 0 && !(orSpooled && batch.copy?.file));
+    const positions = [...open.map((batch) => batch.position), ...(orSpooled ? [] : this.#inBacklog.keys())];
+    return positions.reduce((least, position) => Math.min(least, position), this.accepted - this.buffer.length);
   }
 
   /** Gives up on what is pending. */
@@ -272,6 +323,7 @@ export class Outbox {
     this.#counts.dropped += pending - inDoubt;
     [this.#counts.pending, this.#counts.spooled] = [0, spooled];
     [this.buffer, this.ready, this.sent, this.#evicting, this.closed, this.abandoned] = [[], [], new Map(), new Set(), true, true];
+    this.#inBacklog.clear();
     if (pending > 0) this.#settings.warn("has closed", `${pending} events have no receipt`);
   }
 

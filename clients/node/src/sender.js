@@ -10,16 +10,15 @@ import { nextCutInMs } from "./rhythm.js";
 import { Spool } from "./spool.js";
 import { randomToken } from "./spool-file.js";
 import { Gaps, Watermark } from "./watermark.js";
-import { CODED_FORM, encodeRows, isCoded, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, ROWS_FORM, SESSION, SPOOL_SESSION, WITHDRAWN_LIST } from "./wire.js";
+import { CODED_FORM, encodeRows, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK, ROWS_FORM, SESSION, SPOOL_SESSION, WITHDRAWN_LIST } from "./wire.js";
 
+/** @import { Dating } from "./clock.js" */
 /** @import { Link } from "./link.js" */
 /** @import { Outbox, SentBatch } from "./outbox.js" */
 /** @import { Settings } from "./settings.js" */
 /** @import { Answer, Greeting } from "./wire.js" */
 
 const MAX_UNSETTLED = 16;
-// Of batches that have a file. A numbered one cannot be evicted.
-const MAX_UNSETTLED_COPIES = 4;
 // A node that holds a batch says so at least five times a second, unless it has announced a longer silence. Each timeout doubles the next.
 const MIN_TIMEOUT_MS = 400;
 const MAX_CONNECT_TIMEOUT_MS = 3_200;
@@ -55,6 +54,8 @@ export class Sender {
   #link;
   /** @type {ClusterClock | undefined} */
   #lastClock;
+  /** @type {Dating} */
+  #dating = { former: undefined };
   #sendsCoded = false;
   #list = new HeldList();
   #askedIntervalMs = 0;
@@ -141,7 +142,7 @@ export class Sender {
   isDone() {
     const hasLeft = this.#sequence === 0 || (this.#sentWatermarkMs === LAST_WATERMARK && this.#outbox.sent.size === 0);
     const givesUp = nowMs() - (this.#troubleSinceMs ?? Infinity) >= OUTAGE_MS || (this.spool?.isOverdue() ?? false);
-    return ((hasLeft && this.#outbox.inMemory() === 0) || givesUp) && this.#outbox.stats().pending === 0;
+    return ((hasLeft && this.#outbox.inMemory() === 0) || givesUp) && this.#outbox.stats().pending === 0 && !this.spool?.awaitsBacklog();
   }
 
   stop() {
@@ -178,11 +179,15 @@ export class Sender {
     return this.spool?.advance(() => this.#cutBuffer(), this.#link && this.#nodes.current, this.#troubleSinceMs !== undefined) ?? Infinity;
   }
 
-  /** For the spool, which needs final dates. */
+  /** For the spool, whose files need dates. The next greeting may still correct them. */
   #cutBuffer() {
     const [outbox, offsetMs] = [this.#outbox, offsetBy(this.#lastClock)];
     this.#watermark.note(outbox.takeUnseen(), offsetMs);
-    while (outbox.buffer.length > 0) ClusterClock.date(this.#lastClock, outbox.cut(offsetMs).events);
+    while (outbox.buffer.length > 0) {
+      const batch = outbox.cut(offsetMs);
+      [batch.undated, batch.dating] = [batch.events.map((event) => event.timeMs === undefined), this.#dating];
+      ClusterClock.date(this.#lastClock, batch.events);
+    }
   }
 
   #connect() {
@@ -221,7 +226,8 @@ export class Sender {
     this.#link = link;
     const doubtMs = link.clock.adopt(this.#outbox.buffer, this.#lastClock);
     if (doubtMs > 0) this.#settings.warn("may have dated events too early", `by up to ${doubtMs} ms, since the host's clock stood still or was set`);
-    this.#lastClock = link.clock;
+    this.#lastClock = this.#dating.later = link.clock;
+    this.#dating = { former: link.clock };
     this.#advancedAtMs = this.#cutAtMs = nowMs();
     if (this.#outbox.sent.size === 0) this.#troubleSinceMs = undefined;
   }
@@ -296,6 +302,7 @@ export class Sender {
     }
     const batch = this.#maySend() && this.#mayNumber() && (outbox.ready[0] ?? this.#cut(link));
     if (!batch) return;
+    this.spool?.correctDates(batch);
     if (batch.droppedBefore) this.#gaps.add(this.#sequence++);
     else if (outbox.isAtEviction()) this.#gaps.addSpooled(this.#sequence++);
     // No watermark may pass events that are yet to be sent, or dropped ones that are yet to be left a gap.
@@ -306,20 +313,18 @@ export class Sender {
     const usesList = !hasCopy(batch);
     // Every try has these bytes, whatever a later greeting offers.
     const frame = this.#sendsCoded ? encodeCoded(head, outbox.backlog(batch), batch.events, batch.offsetMs, this.#list.names, usesList) : encodeRows(head, batch.events, batch.offsetMs);
-    if (!isCoded(frame)) outbox.stripDetails(batch, this.#sendsCoded ? "a time in their batch is absurd" : "the cluster's upgrade is not finalized");
+    if (!this.#sendsCoded) outbox.stripDetails(batch);
     const sent = { ...batch, frame, listId: (usesList ? this.#list.names : new NameList()).id, stampMs, attempts: 0, sentAtMs: 0, inFlight: false };
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
     outbox.number(this.#sequence++, sent);
     [this.#sentWatermarkMs, this.#watermarkDue] = [watermarkMs, false];
-    if (hasCopy(sent)) this.spool?.name(sent, head.sequence, isCoded(frame) ? CODED_FORM : ROWS_FORM);
+    if (hasCopy(sent)) this.spool?.name(sent, head.sequence, this.#sendsCoded ? CODED_FORM : ROWS_FORM);
     else this.#transmit(link, sent);
     this.wake();
   }
 
   #mayNumber() {
-    const { ready: [next], sent } = this.#outbox;
-    if (this.spool?.isNaming() || (next && hasCopy(next) && [...sent.values()].filter(hasCopy).length >= MAX_UNSETTLED_COPIES)) return false;
-    return this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED;
+    return (this.spool?.hasRoom() ?? true) && this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED;
   }
 
   /** A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none. */
@@ -330,7 +335,7 @@ export class Sender {
   /** @param {Link} link */
   #cut(link) {
     const outbox = this.#outbox;
-    if (this.spool && this.#leaving && outbox.inMemory() === 0 && outbox.sent.size === 0 && this.#sentWatermarkMs !== LAST_WATERMARK) this.#watermarkDue = true;
+    if (this.#leaving && this.spool?.mayLeave() && outbox.sent.size === 0 && this.#sentWatermarkMs !== LAST_WATERMARK) this.#watermarkDue = true;
     if (outbox.buffer.length < outbox.batchEvents) {
       // Without events, or each refusal would bring about the next.
       if (!this.#cutDue) return this.#watermarkDue ? outbox.cut(link.clock.offsetMs, 0) : undefined;
@@ -352,7 +357,7 @@ export class Sender {
     const [oldest] = this.#outbox.buffer;
     const { offsetMs } = link.clock;
     // With a spool it also says that no retry will come, so it waits until all else is settled.
-    if (this.#leaving && !oldest && !(this.spool && this.#outbox.inMemory() > 0)) return LAST_WATERMARK;
+    if (this.#leaving && !oldest && (this.spool?.mayLeave() ?? true)) return LAST_WATERMARK;
     this.#watermark.note(this.#outbox.takeUnseen(), offsetMs);
     return oldest ? this.#watermark.before(oldest.recordedMs, offsetMs) : this.#watermark.afterAll(nowMs(), offsetMs);
   }
@@ -360,7 +365,8 @@ export class Sender {
   /** A refused batch is not settled before its parts are, or a later watermark would close the window on them. */
   #settledBelow() {
     const batches = [...this.#outbox.ready, ...this.#outbox.sent.values()];
-    return batches.reduce((least, batch) => Math.min(least, batch.partOf ?? least), this.#gaps.limit(this.#oldestUnanswered(), this.#sequence, nowMs()));
+    const most = Math.min(this.#gaps.limit(this.#oldestUnanswered(), this.#sequence, nowMs()), this.spool?.firstNumberOnDisk() ?? Infinity);
+    return batches.reduce((least, batch) => Math.min(least, batch.partOf ?? least), most);
   }
 
   #oldestUnanswered() {
@@ -398,7 +404,7 @@ export class Sender {
     }
     if (answer.sequence === this.#oldestUnanswered()) this.#advancedAtMs = nowMs();
     if (this.#outbox.settle(batch, answer)) this.#gaps.add(answer.sequence);
-    this.spool?.settled(batch);
+    this.spool?.settled(answer.sequence, batch);
     // The windows of the older batches have closed, so live events go first.
     if (answer.redated > 0 && answer.redated === batch.events.length) this.spool?.evictWhile((copy) => !isRecent(copy));
     this.#troubleSinceMs = undefined;

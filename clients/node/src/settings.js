@@ -109,18 +109,19 @@ function readAuthorities(path) {
 /**
  * @param {string} source
  * @param {{warn(message: string): void}} logger
- * @returns {(kind: string, detail: string) => void}
+ * @returns {(kind: string, detail: string) => boolean} whether it was that warning's turn
  */
 function warner(source, logger) {
   /** @type {Map<string, number>} */
   const nextMs = new Map();
   return (kind, detail) => {
-    if (nowMs() < (nextMs.get(kind) ?? 0)) return;
+    if (nowMs() < (nextMs.get(kind) ?? 0)) return false;
     nextMs.set(kind, nowMs() + WARNING_GAP_MS);
     try {
       logger.warn(`Magpie source ${source} ${kind}: ${detail}`);
     } catch {
       // A faulty logger must not reach a request, or stop the sender.
     }
+    return true;
   };
 }

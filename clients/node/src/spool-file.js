@@ -1,13 +1,13 @@
 // One batch on disk. The file's name says whether, and as which batch, it may have been sent.
-// It holds JSON inside gzip, which has a checksum.
+// It holds JSON inside gzip, which has a checksum. The calls of zlib that do not block would queue behind the application's.
 import { randomBytes } from "node:crypto";
-import { promisify } from "node:util";
-import { gunzip, gzip } from "node:zlib";
+import { gunzipSync, gzipSync } from "node:zlib";
+import { datesOf } from "./clock.js";
 
 /** @import { Event } from "./wire.js" */
 /** @typedef {{session: string, sequence: number, stampMs: number, form: number}} BatchName what the cluster knows a batch by, and how its events are encoded */
-/** @typedef {{id: string, events: number, size: number, sentAs: BatchName | undefined}} SpoolFile */
-/** @typedef {{events: Event[], offsetMs: number, frame?: Buffer | undefined}} Content */
+/** @typedef {{id: string, events: number, size: number, sentAs: BatchName | undefined, leftIn?: string | undefined}} SpoolFile `leftIn` is another process's folder, while it is still there */
+/** @typedef {{events: Event[], offsetMs: number, frame?: Buffer | undefined, undated?: boolean[] | undefined}} Content `undated` marks the events whose dates a greeting may yet correct */
 
 /** In place of a form: the file holds the frame that was sent. */
 export const STORED_FRAME = 0;
@@ -53,9 +53,11 @@ export function diskBytes(file) {
 }
 
 /** @param {Content} content */
-export function encodeContent({ events, offsetMs, frame }) {
+export function encodeContent({ events, offsetMs, frame, undated }) {
+  const times = datesOf(events, offsetMs);
+  /** @type {unknown[][]} */
   const columns = [
-    events.map((event) => event.timeMs ?? event.recordedMs + offsetMs),
+    times,
     events.map((event) => event.merchant),
     events.map((event) => event.region),
     events.map((event) => event.latencyUs),
@@ -64,21 +66,25 @@ export function encodeContent({ events, offsetMs, frame }) {
     events.map((event) => event.details?.amount ?? 0),
     events.map((event) => event.details?.unit ?? null),
   ];
-  return promisify(gzip)(JSON.stringify([VERSION, frame?.toString("base64") ?? "", ...columns]), { level: 3 });
+  // Both of the host's clocks, as differences that take next to no room.
+  for (const clock of undated ? /** @type {const} */ (["recordedMs", "systemMs"]) : []) {
+    columns.push(events.map((event, at) => (undated?.[at] ? event[clock] - (times[at] ?? 0) : null)));
+  }
+  return gzipSync(JSON.stringify([VERSION, frame?.toString("base64") ?? "", ...columns]), { level: 3 });
 }
 
 /**
  * @param {Buffer} data
  * @param {SpoolFile} file
- * @returns {Promise<Content>}
+ * @returns {Content}
  */
-export async function decodeContent(data, file) {
+export function decodeContent(data, file) {
   try {
-    const [version, frame, times, merchants, regions, latencies, failed, tuples, amounts, units] = JSON.parse((await promisify(gunzip)(data)).toString());
+    const [version, frame, times, merchants, regions, latencies, failed, tuples, amounts, units, recorded, system] = JSON.parse(gunzipSync(data).toString());
     if (version !== VERSION || times.length !== file.events) throw new Error("it does not hold what its name says");
     const events = Array.from({ length: file.events }, (_, at) => ({
-      recordedMs: 0,
-      systemMs: 0,
+      recordedMs: times[at] + (recorded?.[at] ?? 0),
+      systemMs: times[at] + (system?.[at] ?? 0),
       timeMs: times[at],
       merchant: merchants[at],
       region: regions[at],
@@ -86,7 +92,7 @@ export async function decodeContent(data, file) {
       failed: failed[at] === 1,
       details: tuples[at] === null ? undefined : { tuple: tuples[at], amount: amounts[at], unit: units[at] ?? undefined },
     }));
-    return { events, offsetMs: 0, frame: Buffer.from(frame, "base64") };
+    return { events, offsetMs: 0, frame: Buffer.from(frame, "base64"), undated: recorded?.map(Number.isFinite) };
   } catch (cause) {
     throw new DamagedFile(`${nameOf(file)} is damaged: ${cause}`, { cause });
   }

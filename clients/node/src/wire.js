@@ -107,11 +107,6 @@ export function withHead(head, frame) {
   return (form === CODED_FORM ? out.unsigned(0) : out).raw(reader.rest().toString("latin1"), "latin1").frame();
 }
 
-/** @param {Buffer} frame of a batch, whose form follows its length */
-export function isCoded(frame) {
-  return frame[4] === CODED_FORM;
-}
-
 /** Turns a connection's bytes into replies. */
 export class ReplyReader {
   #received = Buffer.alloc(0);

@@ -39,11 +39,11 @@ function readBatch(payload) {
 
 /** For each test's spool, what stands in for some of a folder's methods. */
 const disks = new Map();
-for (const method of ["sync", "rename", "write", "orphans"]) {
+for (const method of ["sync", "rename", "write", "namesIn"]) {
   const real = Folder.prototype[method];
   Folder.prototype[method] = function (...given) {
     const call = () => real.apply(this, given);
-    return disks.get(join(this.path, "../.."))?.[method]?.(call) ?? call();
+    return disks.get(this.spool)?.[method]?.(call) ?? call();
   };
 }
 
@@ -85,7 +85,7 @@ async function setUp(t) {
   const newClient = (options) => clients[clients.push(new MagpieClient({ source: "a", urls, spool, logger: { warn() {} }, ...options })) - 1];
   const list = (path) => {
     try {
-      return readdirSync(path, { withFileTypes: true }).flatMap((entry) => (entry.isFile() ? join(path, entry.name) : list(join(path, entry.name))));
+      return readdirSync(path, { withFileTypes: true }).flatMap((entry) => (/\.(new|sent)$/.test(entry.name) ? join(path, entry.name) : list(join(path, entry.name))));
     } catch {
       return [];
     }
@@ -97,13 +97,13 @@ async function setUp(t) {
     sizesByName: () => [...new Map(node.batches.map((batch) => [batch.name, batch.events])).values()].filter(Boolean).sort((one, other) => one - other),
     /** Each size as one file that was never sent. */
     async leaveBehind(...sizes) {
-      disk.orphans = async () => [];
+      disk.namesIn = async () => [];
       await Promise.all(sizes.map(async (size) => {
         const client = newClient();
         for (let at = 0; at < size; at++) client.record("acct", "eu", at, at === 1, { timeMs: 1000 + at, labels: { v: "é" }, amount: 7, unit: "€" });
         assert.deepEqual(await client.close(60_000), { ...NONE, spooled: size });
       }));
-      delete disk.orphans;
+      delete disk.namesIn;
     },
   };
 }
@@ -147,16 +147,16 @@ describe("a spool", { concurrency: true }, () => {
   });
 
   test("a hanging disk holds up no live event, and its batch gets a fresh name", async (t) => {
-    const { node, disk, newClient, withEvents } = await setUp(t);
+    const { node, disk, newClient, files, withEvents } = await setUp(t);
     let [isSynced, diskWorks] = [false, false];
-    disk.sync = (sync) => sync().then(() => (isSynced = true));
+    disk.sync = (sync) => sync().then(() => (isSynced = files().length > 0));
     disk.rename = (rename) => until(() => diskWorks).then(rename);
     const client = newClient();
     client.record("acct", "eu", 1);
     await until(() => isSynced);
     node.answer = receipt;
-    // The batch has been evicted once the flush ends.
-    await client.flush(60_000);
+    // The batch has been evicted once another has come.
+    await until(() => node.batches.length > 0);
     client.record("acct", "eu", 2);
     client.record("acct", "eu", 3);
     void client.flush(0);
@@ -167,11 +167,11 @@ describe("a spool", { concurrency: true }, () => {
   });
 
   test("a batch whose file another process took is not sent from memory", async (t) => {
-    const { node, newClient, files, withEvents } = await setUp(t);
+    const { node, spool, newClient, files, withEvents } = await setUp(t);
     const client = newClient();
     client.record("acct", "eu", 1);
     await untilStats(client, { spooled: 1 });
-    rmSync(files()[0]);
+    for (const path of [...files(), ...readdirSync(spool).filter((name) => name.endsWith(".lock")).map((name) => join(spool, name))]) rmSync(path);
     node.answer = receipt;
     await untilStats(client, { unknown: 1 });
     assert.deepEqual(withEvents(), []);
@@ -179,7 +179,7 @@ describe("a spool", { concurrency: true }, () => {
 
   test("a file whose folder could not be synced still holds its batch", async (t) => {
     const { node, disk, newClient, files } = await setUp(t);
-    disk.sync = () => (delete disk.sync, Promise.reject(new Error("bad disk")));
+    disk.sync = (sync) => (files().length === 0 ? sync() : (delete disk.sync, Promise.reject(new Error("bad disk"))));
     const client = newClient();
     client.record("acct", "eu", 1);
     await until(() => !disk.sync);

@@ -27,7 +27,7 @@ class ClientTest(unittest.TestCase):
         for value in 1, 1.0, HTTPStatus.OK, Decimal("1.50"):
             client.record("acct", "eu", 1, labels={"a": value}, amount=Decimal(5))
         details = [event[7] for event in client._sender().outbox.buffer]
-        self.assertEqual(details, [(b"\1\1a%c%s" % (len(text), text), 5, b"") for text in (b"1", b"1.0", b"200", b"1.50")])
+        self.assertEqual(details, [(b"\1\1a%c%s" % (len(text), text), 5, b"") for text in (b"1", b"1", b"200", b"1.50")])
         bad = [
             *({"labels": {"a": value}} for value in (True, None, float("nan"), "\ud800", ["x"], b"x")),
             *({"labels": labels} for labels in ("a=b", ["a"], 7, {7: "x"}, {"a\n": "x"})),

@@ -14,6 +14,7 @@ from unittest import mock
 
 from magpie_client import Client, Stats, _backlog, _keeper, _spool, _wire
 from magpie_client._folder import Folder
+from magpie_client._leftovers import Leftovers
 from stub_node import StubNode, receipt, refusal
 
 # A busy disk can take longer to sync than an exit may wait.
@@ -45,7 +46,7 @@ class SpoolTest(unittest.TestCase):
         self.patch(logging.getLogger("magpie_client"), disabled=True)
         self.patch(_spool, _WRITE_AFTER_MS=100, _RETRY_MS=100, _TICK_MS=20, _NAMING_TIMEOUT_MS=60_000)
         self.patch(_backlog, _MAX_PAUSE_MS=40)
-        self.patch(_keeper, _CHORE_GAP_MS=50)
+        self.patch(_keeper, _LOOK_GAP_MS=50)
 
     def patch(self, target, **values):
         patcher = mock.patch.multiple(target, **values)
@@ -58,7 +59,7 @@ class SpoolTest(unittest.TestCase):
         return client
 
     def files(self):
-        return sorted(Path(folder, name) for folder, _, names in os.walk(self.spool) for name in names)
+        return sorted(Path(folder, name) for folder, _, names in os.walk(self.spool) for name in names if name.endswith((".new", ".sent")))
 
     def wait_until(self, condition):
         deadline = time.monotonic() + 60
@@ -74,7 +75,7 @@ class SpoolTest(unittest.TestCase):
 
     def leave_behind(self, events):
         """As one file that was never sent."""
-        with mock.patch.object(_spool, "_WRITE_AFTER_MS", 60_000), mock.patch.object(Folder, "orphans", return_value=[]):
+        with mock.patch.object(_spool, "_WRITE_AFTER_MS", 60_000), mock.patch.object(Leftovers, "adopt", return_value=iter(())):
             client = self.client()
             for latency_us in range(events):
                 client.record("acct", "eu", latency_us, latency_us == 1, time_ms=1000 + latency_us, labels={"v": "é"}, amount=7, unit="€")
@@ -140,16 +141,25 @@ class SpoolTest(unittest.TestCase):
         client = self.client()
         client.record("acct", "eu", 1)
         self.wait_for_stats(client, spooled=1)
-        self.files()[0].unlink()
+        for path in *self.files(), *self.spool.glob("*.lock"):
+            path.unlink()
         self.node.answer = receipt
         self.wait_for_stats(client, unknown=1)
         self.assertEqual(self.node.with_events(), [])
 
     def test_a_file_whose_folder_could_not_be_synced_still_holds_its_batch(self):
-        with mock.patch.object(Folder, "sync", side_effect=OSError(errno.EIO, "bad disk")) as sync:
+        failures, sync = [], Folder.sync
+
+        def failing(folder):
+            if self.files():
+                failures.append(OSError(errno.EIO, "bad disk"))
+                raise failures[-1]
+            sync(folder)
+
+        with mock.patch.object(Folder, "sync", failing):
             client = self.client()
             client.record("acct", "eu", 1)
-            self.wait_until(lambda: sync.called)
+            self.wait_until(lambda: failures)
         self.node.answer = receipt
         self.wait_for_stats(client, saved=1)
         self.wait_until(lambda: not self.files())

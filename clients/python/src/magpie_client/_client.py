@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Mapping
 from . import _uwsgi
 from ._courier import Courier
 from ._exit import at_exit
-from ._folder import shared_folder
+from ._folder import stem_of
 from ._labels import LabelCache, Labels, Value, checked_amount
 from ._nodes import ClusterPin
 from ._outbox import Stats
@@ -79,11 +79,11 @@ class Client:
         credentials = Credentials(ca, token, token_file) if nodes[0].scheme == "https" else None
         settings = Settings(
             source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes, LabelCache(labels),
-            shared_folder(spool, source) if spool else None, spool_bytes)
+            stem_of(spool, source) if spool else None, spool_bytes)
         self._register(uuid.uuid4(), settings, ClusterPin(cluster), False)
         # uWSGI forks without Python's hooks, so there the first event starts all threads.
         if spool and not _uwsgi.is_server and (own := self._sender().spool):
-            own.start_if_shared()
+            own.check()
 
     def _register(self, key: uuid.UUID, settings: Settings, pin: ClusterPin, closed: bool) -> "Client":
         """Returns the client that this process has under the key, which may be an earlier one."""
@@ -127,7 +127,7 @@ class Client:
                 _name("merchant", merchant),
                 _name("region", region),
                 _number("latency_us", latency_us, 0, LATENCY_LIMIT_US),
-                bool(failed),
+                failed if type(failed) is bool else _flag(failed),
                 time.time_ns() // 1_000_000,
                 None if labels is None and amount is None and unit is None and not self._has_labels else self._details(sender, labels, amount, unit))
         except Exception as fault:
@@ -171,7 +171,7 @@ class Client:
     def close(self, timeout: float | None = _TIMEOUT) -> Stats:
         """Takes no more events, and waits up to `timeout` seconds for receipts. What has none by then is `dropped` or `unknown`.
 
-        With a spool it waits for two seconds at most, and leaves the rest `spooled`. It does not wait for the backlog.
+        With a spool it gives up after two seconds without a receipt, and leaves the rest `spooled`. What earlier processes have left gets two seconds.
         """
         self._closed = True
         sender = self._sender()
@@ -223,6 +223,13 @@ def _number(field: str, number: float, least: int, limit: int) -> int:
     except (TypeError, ValueError, OverflowError):
         pass
     raise ValueError(f"{field} must be a number in [{least}, {limit})")
+
+
+def _flag(failed: object) -> bool:
+    """Labels in its place would pass for a failure."""
+    if isinstance(failed, (Mapping, Labels)):
+        raise ValueError("failed must be True or False")
+    return bool(failed)
 
 
 def _flush_all() -> Callable[[], None]:

@@ -1,6 +1,7 @@
 """The cluster's time, kept by the monotonic clock, so that a wrong system clock misdates nothing."""
 
 import time
+from dataclasses import dataclass
 
 from ._wire import Event
 
@@ -30,7 +31,7 @@ def offset_by(clock: "ClusterClock | None") -> int:
 
 
 def dated_by(clock: "ClusterClock | None", events: list[Event]) -> list[Event]:
-    """Gives each event its final date by the last greeting's clock, or else by the system's.
+    """Gives each event a date by the last greeting's clock, or else by the system's.
 
     If the system's clock has since gone further than the monotonic one, the host was suspended, unless that step only set the clock right.
     """
@@ -40,6 +41,27 @@ def dated_by(clock: "ClusterClock | None", events: list[Event]) -> list[Event]:
     return [
         event if event[1] is not None or event[6] - ahead_ms <= event[0] + clock.offset_ms + _TOLERANCE_MS else (event[0], event[6] - ahead_ms, *event[2:])
         for event in events]
+
+
+def dates_of(events: list[Event], offset_ms: int) -> list[int]:
+    return [event[0] + offset_ms if event[1] is None else event[1] for event in events]
+
+
+@dataclass
+class Dating:
+    """The greetings before and after the spool had to date some events."""
+
+    former: "ClusterClock | None"
+    later: "ClusterClock | None" = None
+
+    def correct(self, undated: list[Event], dates_ms: list[int]) -> tuple[list[Event], int] | None:
+        """The events and their offset as if they had waited in the buffer for the later greeting, unless that changes little."""
+        if not (later := self.later):
+            return None
+        events = list(undated)
+        later.adopt(events, self.former)
+        is_right = all(abs(new_ms - old_ms) <= _TOLERANCE_MS for new_ms, old_ms in zip(dates_of(events, later.offset_ms), dates_ms, strict=True))
+        return None if is_right else (events, later.offset_ms)
 
 
 class ClusterClock:

@@ -17,6 +17,7 @@ _KEY = re.compile("[a-z][a-z0-9_]{0,31}")
 _MOST_LABELS = 8
 _MOST_CACHED = 10_000
 _AMOUNT_LIMIT = 1 << 48
+_WHOLE_LIMIT = 1 << 63
 
 
 class Labels:
@@ -91,7 +92,11 @@ def _text_of(value: object) -> bytes:
         if isinstance(value, Integral):
             # An enum such as HTTPStatus may print as its name.
             return b"" if isinstance(value, bool) else b"%d" % int(value)
-        return str(value).encode() if isinstance(value, (Real, Decimal)) and math.isfinite(value) else b""
+        if not isinstance(value, (Real, Decimal)) or not math.isfinite(value):
+            return b""
+        # A table with an empty cell gives 402.0 for 402.
+        whole = math.floor(value)
+        return b"%d" % whole if value == whole and abs(whole) < _WHOLE_LIMIT else str(value).encode()
     except Exception:
         return b""
 

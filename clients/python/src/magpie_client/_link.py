@@ -143,7 +143,7 @@ class Waiter:
 def _dial(node: Address, timeout_ms: int) -> socket.socket:
     """Tries each of the node's addresses. Only the lookup holds up a fork."""
     with no_fork():
-        addresses = socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)
+        addresses = socket.getaddrinfo(node.host, node.port, socket.AF_UNSPEC, socket.SOCK_STREAM)
     failure = OSError("it has no address")
     for family, kind, protocol, _, address in addresses:
         try:

@@ -18,12 +18,15 @@ class Log:
         self._source = source
         self._next_ms: dict[str, int] = {}
 
-    def warn(self, message: str, *values: object) -> None:
+    def warn(self, message: str, *values: object) -> bool:
+        """Returns whether it was this warning's turn."""
         now = now_ms()
-        if now >= self._next_ms.get(message, now):
-            self._next_ms[message] = now + _GAP_MS
-            if threading.current_thread().name != SENDING_THREAD or not self._write_aside(message, values):
-                self._write(message, values)
+        if now < self._next_ms.get(message, now):
+            return False
+        self._next_ms[message] = now + _GAP_MS
+        if threading.current_thread().name != SENDING_THREAD or not self._write_aside(message, values):
+            self._write(message, values)
+        return True
 
     def _write_aside(self, message: str, values: tuple[object, ...]) -> bool:
         """A signal handler that waits for the sending thread may have interrupted the holder of the log's lock."""

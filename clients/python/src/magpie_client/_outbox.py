@@ -1,12 +1,13 @@
 """Holds each event until its fate is known, and counts the fates."""
 
+import itertools
 import threading
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
-from ._clock import now_ms
+from ._clock import Dating, now_ms
 from ._log import Log
-from ._spool_file import SpoolFile
+from ._spool_file import Content, SpoolFile
 from ._wire import WITHDRAWN_LIST, Answer, Event
 
 # With so few, no names can take a batch over the limits on bytes and regions.
@@ -49,12 +50,17 @@ class Stats:
 
 @dataclass
 class Copy:
-    """A batch's place in the spool. Only the keeper's thread changes it. With none of the first three set, it is still being written."""
+    """A batch's place in the spool. With none of the first three set, it is still being written."""
 
     file: SpoolFile | None = None
     has_failed: bool = False  # there is certainly no file
     is_taken: bool = False  # there may be one, which is not this process's
     made_at_ms: int = field(default_factory=now_ms)
+    _claim: threading.Lock = field(default_factory=threading.Lock)
+
+    def claim(self) -> bool:
+        """The keeper claims it before the file gets its name, and the sender to do without a file. Only the winner changes it from then on."""
+        return self._claim.acquire(blocking=False)
 
     def is_recent(self) -> bool:
         return now_ms() - self.made_at_ms < _RECENT_MS
@@ -74,7 +80,19 @@ class Batch:
     in_flight: bool = False
     stamp_ms: int = 0
     copy: Copy | None = None
+    undated: list[Event] | None = None  # as in its `Content`
+    dating: Dating | None = None
     parts: list["Batch"] = field(default_factory=list)  # what its final answer left to send again
+
+    def content(self) -> Content:
+        return Content(self.events, self.offset_ms, self.frame, self.undated)
+
+    def follow(self, copy: Copy | None) -> "Batch":
+        """Gives it a file that takes the place of that one, so that it cannot do without."""
+        self.copy = Copy() if copy and not copy.has_failed else None
+        if self.copy:
+            self.copy.claim()
+        return self
 
     def has_copy(self) -> bool:
         """Whether a file may hold its events."""
@@ -110,13 +128,17 @@ class Outbox:
         self._counts: Counter[str] = Counter()
         # Batches that have been evicted, until the keeper's thread has handed them to the backlog.
         self._evicting: set[Batch] = set()
+        # Those that turned out to have no file, until the sending thread makes them ready.
+        self._returned: list[Batch] = []
+        # By their batches' positions, how many of this process's own events are in the backlog.
+        self._in_backlog: Counter[int] = Counter()
         # The copies and sizes of those that were evicted since the last batch was numbered.
         self._evicted: deque[tuple[Copy, int]] = deque()
         self._final_places: tuple[int, int] | None = None
         self._changed = threading.Condition()
 
     def add(self, event: Event) -> bool:
-        if self.closed or len(self.buffer) + self._batched_events >= self._max_pending:
+        if self.closed or (len(self.buffer) + self._batched_events >= self._max_pending and not self._can_make_room()):
             self._drop()
             self._log.warn("drops events: %s", "it is closed" if self.closed else "its buffer is full")
             return False
@@ -124,6 +146,11 @@ class Outbox:
             self.batch_events = fitting
         self.buffer.append(event)
         return True
+
+    def _can_make_room(self) -> bool:
+        """The sending thread is about to evict the first ready batches that are on disk."""
+        with self._changed:
+            return self.in_memory() - sum(len(batch.events) for batch in itertools.takewhile(Batch.is_on_disk, self.ready)) < self._max_pending
 
     def _drop(self) -> None:
         with self._changed:
@@ -145,6 +172,12 @@ class Outbox:
 
     def in_memory(self) -> int:
         return len(self.buffer) + self._batched_events
+
+    def holds_events(self) -> bool:
+        return self.in_memory() > 0 or bool(self._evicting)
+
+    def has_backlog_of_its_own(self) -> bool:
+        return bool(self._evicting or self._in_backlog)
 
     def is_at_eviction(self) -> bool:
         """Whether a batch was evicted since the last one was numbered."""
@@ -225,31 +258,53 @@ class Outbox:
             return batch
 
     def hand_over(self, batch: Batch) -> None:
-        """Counts an evicted batch, once no job is left for its copy."""
-        fate = "spooled" if batch.is_on_disk() else "unknown" if batch.has_copy() else "dropped"
+        """Counts an evicted batch, once no job is left for its copy. Memory takes it back if it has come to have no file."""
+        size = len(batch.events)
         with self._changed:
             if self.abandoned:
                 return
             self._evicting.remove(batch)
-            self._counts[fate] += len(batch.events)
-        if fate != "spooled":
-            self._log.warn("counts %d events as %s: %s", len(batch.events), fate, "the spool has no file for them")
+            self._count_spooled(batch.position, size)
+            if not batch.has_copy():
+                self.unspool(batch.position, Batch(batch.events, batch.offset_ms, batch.position, undated=batch.undated, dating=batch.dating))
+        if batch.has_copy() and not batch.is_on_disk():
+            self.settle_spooled(batch.position, size, "unknown", "another process may have their file")
 
-    def adopt(self, events: int) -> None:
-        self._add_counts({"spooled": events})
-
-    def save_spooled(self, answer: Answer) -> None:
-        self._add_counts({"spooled": -answer.saved, "saved": answer.saved, "redated": answer.redated})
-
-    def settle_spooled(self, lost: int, fate: str, reason: object) -> None:
-        if lost:
-            self._add_counts({"spooled": -lost, fate: lost})
-            self._log.warn("counts %d events as %s: %s", lost, fate, reason)
-
-    def _add_counts(self, changes: dict[str, int]) -> None:
+    def unspool(self, position: int | None, batch: Batch) -> None:
+        """For events of the backlog that no file has."""
         with self._changed:
             if not self.abandoned:
-                self._counts.update(changes)
+                self._count_spooled(position, -len(batch.events))
+                self._batched_events += len(batch.events)
+                self._returned.append(batch)
+
+    def ready_returned(self) -> bool:
+        with self._changed:
+            returned, self._returned = self._returned, []
+            self.ready.extend(returned)
+        return bool(returned)
+
+    def adopt(self, events: int) -> None:
+        self._count_spooled(None, events)
+
+    def save_spooled(self, position: int | None, answer: Answer) -> None:
+        self._count_spooled(position, -answer.saved, saved=answer.saved, redated=answer.redated)
+
+    def settle_spooled(self, position: int | None, lost: int, fate: str, reason: object) -> None:
+        if lost:
+            self._count_spooled(position, -lost, **{fate: lost})
+            self._log.warn("counts %d events as %s: %s", lost, fate, reason)
+
+    def _count_spooled(self, position: int | None, spooled: int, **others: int) -> None:
+        """The position is that of their batch, if this process has recorded them."""
+        with self._changed:
+            if not self.abandoned:
+                self._counts.update(spooled=spooled, **others)
+                if position is not None:
+                    self._in_backlog[position] += spooled
+                    if not self._in_backlog[position]:
+                        del self._in_backlog[position]
+                self._changed.notify_all()
 
     def notify(self) -> None:
         with self._changed:
@@ -264,7 +319,7 @@ class Outbox:
             if self.abandoned:
                 return False
             part_of = answer.sequence if batch.part_of is None else batch.part_of
-            batch.parts = [Batch(part, batch.offset_ms, batch.position, part_of, copy=Copy() if batch.has_copy() else None) for part in parts]
+            batch.parts = [Batch(part, batch.offset_ms, batch.position, part_of).follow(batch.copy) for part in parts]
             self.ready.extend(batch.parts)
             del self.sent[answer.sequence]
             self._counts.update({"saved": answer.saved, "redated": answer.redated, fate: lost})
@@ -327,8 +382,9 @@ class Outbox:
         return on_disk, sum(len(batch.events) for batch in batches) - on_disk
 
     def _settled_events(self, or_spooled: bool) -> int:
-        unsettled = (batch for batch in (*self.ready, *self.sent.values()) if batch.events and not (or_spooled and batch.is_on_disk()))
-        return min((batch.position for batch in unsettled), default=self._cut_events)
+        batches = (*self.ready, *self.sent.values(), *self._evicting, *self._returned)
+        positions = [batch.position for batch in batches if batch.events and not (or_spooled and batch.is_on_disk())]
+        return min([self._cut_events, *positions, *(() if or_spooled else self._in_backlog)])
 
 
 def detail_count(events: list[Event]) -> int:

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import Future
 
 from . import _uwsgi, _wire
-from ._clock import ClusterClock, dated_by, now_ms, offset_by
+from ._clock import ClusterClock, Dating, dated_by, now_ms, offset_by
 from ._coded import encode_coded
 from ._keeper import start_thread
 from ._link import Link, Waiter
@@ -22,8 +22,6 @@ from ._spool import Spool
 from ._watermark import Gaps, Watermark
 
 _MAX_UNSETTLED = 16
-# Of batches that have a file. A numbered one cannot be evicted.
-_MAX_UNSETTLED_COPIES = 4
 # A node that holds a batch says so at least five times a second, unless it has announced a longer silence. Each timeout doubles the next.
 _MIN_TIMEOUT_MS = 400
 _MAX_CONNECT_TIMEOUT_MS = 3_200
@@ -56,11 +54,12 @@ class Sender:
         self._nodes = Nodes(settings)
         session = secrets.token_hex(8)
         self._session = (_wire.SPOOL_SESSION if settings.spool else _wire.SESSION) + session.encode()
-        self.spool = Spool(settings.spool, settings, pin, session, self.outbox, self.log, self._wake_if_running) if settings.spool else None
+        self.spool = Spool(settings.spool, settings, pin, session, self.outbox, self.log, self._wake_if_running, self._wake) if settings.spool else None
         self._starting = threading.Lock()
         self._waiter: Waiter | None = None
         self._link: Link | None = None
         self._last_clock: ClusterClock | None = None
+        self._dating = Dating(None)
         self._vague_greetings = 0
         self._sequence = 0
         self._end_at_ms = math.inf
@@ -122,9 +121,14 @@ class Sender:
             self.spool.close_within(1000 * (math.inf if timeout is None else timeout))
             self._wake_if_running()
             self._await_end(None if timeout is None else max(timeout, _DISK_S))
-            self.spool.stop(_DISK_S)
+            self.spool.await_backlog()
         else:
             self._await_end(timeout)
+        was_open = not self.outbox.abandoned
+        self.outbox.abandon()
+        self._wake_if_running()
+        if self.spool and was_open:
+            self.spool.stop(_DISK_S)
 
     def _await_end(self, timeout: float | None) -> None:
         if self.outbox.buffer and self._starting.acquire(blocking=False):
@@ -134,8 +138,6 @@ class Sender:
                 self._run(Waiter())
         elif self.has_thread():
             self.outbox.await_senders_end(timeout)
-        self.outbox.abandon()
-        self._wake_if_running()
 
     def _wake_if_running(self) -> None:
         if self._waiter:
@@ -191,18 +193,18 @@ class Sender:
                 # The watermark that went with that number was never sent.
                 self._sent_watermark_ms, self._watermark_due = _wire.NO_WATERMARK, True
             until_ms = min(until_ms, spool.advance(self._cut_buffer, self._nodes.current if link else None, self.is_in_trouble()))
-            if was_naming and not spool.is_naming():
+            if self.outbox.ready_returned() or (was_naming and not spool.is_naming()):
                 return
         waiter.wait(until_ms, link)
 
     def _cut_buffer(self) -> None:
-        """For the spool, which needs final dates."""
+        """For the spool, whose files need dates. The next greeting may still correct them."""
         outbox, offset_ms = self.outbox, offset_by(self._last_clock)
         self._watermark.note(outbox.take_unseen(), offset_ms)
         left = len(outbox.buffer)
         while left > 0:
             batch = outbox.cut(offset_ms, left)
-            batch.events = dated_by(self._last_clock, batch.events)
+            batch.undated, batch.events, batch.dating = batch.events, dated_by(self._last_clock, batch.events), self._dating
             left -= len(batch.events)
 
     def _dial(self) -> Link:
@@ -242,7 +244,8 @@ class Sender:
         self._vague_greetings = 0
         if doubt_ms := self._link.clock.adopt(self.outbox.buffer, self._last_clock):
             self.log.warn("may have dated events too early: by up to %d ms, since the host's clock stood still or was set", doubt_ms)
-        self._last_clock = self._link.clock
+        self._last_clock = self._dating.later = self._link.clock
+        self._dating = Dating(self._last_clock)
         self._nodes.greeted(self._link.greeting.nodes)
         self._advanced_at_ms = self._cut_at_ms = now_ms()
         if not self.outbox.sent:
@@ -316,6 +319,8 @@ class Sender:
             if not unanswered.in_flight and self._may_send() and not (spool and spool.holds(unanswered)):
                 self._transmit(link, unanswered)
         while self._may_send() and self._may_number() and (batch := self._next_batch(link)):
+            if spool:
+                spool.correct_dates(batch)
             form, body = self._encode(batch)
             if batch.dropped_before or outbox.is_at_eviction():
                 (self._gaps.add if batch.dropped_before else self._gaps.add_spooled)(self._sequence)
@@ -340,10 +345,7 @@ class Sender:
                 self._transmit(link, batch)
 
     def _may_number(self) -> bool:
-        outbox = self.outbox
-        if self.spool and self.spool.is_naming():
-            return False
-        if outbox.ready and outbox.ready[0].has_copy() and sum(batch.has_copy() for batch in outbox.sent.values()) >= _MAX_UNSETTLED_COPIES:
+        if self.spool and not self.spool.has_room():
             return False
         return self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED
 
@@ -365,7 +367,7 @@ class Sender:
         outbox = self.outbox
         if outbox.ready:
             return outbox.ready[0]
-        if self.spool and outbox.closed and not outbox.in_memory() and not outbox.sent and self._sent_watermark_ms != _wire.LAST_WATERMARK:
+        if self.spool and outbox.closed and self.spool.may_leave() and not outbox.sent and self._sent_watermark_ms != _wire.LAST_WATERMARK:
             self._watermark_due = True
         if len(outbox.buffer) < outbox.batch_events:
             if not self._cut_due:
@@ -385,7 +387,7 @@ class Sender:
         now, closed, buffer, offset_ms = now_ms(), self.outbox.closed, self.outbox.buffer, link.clock.offset_ms
         self._watermark.note(self.outbox.take_unseen(), offset_ms)
         # With a spool it also says that no retry will come, so it waits until all else is settled.
-        if closed and not buffer and not (self.spool and self.outbox.in_memory()):
+        if closed and not buffer and (not self.spool or self.spool.may_leave()):
             return _wire.LAST_WATERMARK
         if _uwsgi.stops_threads:
             return _wire.NO_WATERMARK
@@ -394,7 +396,8 @@ class Sender:
     def _settled_below(self) -> int:
         """A refused batch is not settled before its parts are, or a later watermark would close the window on them."""
         batches = (*self.outbox.ready, *self.outbox.sent.values())
-        return min([self._gaps.limit(self._oldest_unanswered(), self._sequence, now_ms()), *(batch.part_of for batch in batches if batch.part_of is not None)])
+        wholes = [batch.part_of for batch in batches if batch.part_of is not None]
+        return min([self._gaps.limit(self._oldest_unanswered(), self._sequence, now_ms()), *wholes, *(self.spool.numbers_on_disk() if self.spool else ())])
 
     def _oldest_unanswered(self) -> int:
         return next(iter(self.outbox.sent), self._sequence)
@@ -434,7 +437,7 @@ class Sender:
         if self.outbox.settle(answer):
             self._gaps.add(answer.sequence)
         if self.spool and answer.sequence not in self.outbox.sent:
-            self.spool.settled(batch)
+            self.spool.settled(answer.sequence, batch)
             if 0 < len(batch.events) == answer.redated:
                 # The windows of the older batches have closed, so live events go first.
                 self.spool.evict_while(lambda copy: not copy.is_recent())

@@ -79,5 +79,5 @@ class Settings:
     batch_interval_ms: int
     discover_nodes: bool
     labels: LabelCache = field(default_factory=lambda: LabelCache(None))
-    spool: Path | None = None  # the source's own folder in it
+    spool: Path | None = None  # the stem of the source's names in it
     spool_bytes: int = 0

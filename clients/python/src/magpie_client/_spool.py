@@ -4,13 +4,15 @@ import contextlib
 import functools
 import math
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
-from ._backlog import Backlog
+from ._backlog import Backlog, Entry
 from ._clock import now_ms
 from ._folder import FileGone, Folder
-from ._keeper import Keeper
+from ._keeper import Keeper, off_the_loop, start_thread
+from ._leftovers import Leftovers
 from ._log import Log
 from ._nodes import ClusterPin
 from ._outbox import Batch, Copy, Outbox
@@ -21,12 +23,18 @@ _WRITE_AFTER_MS = 2_000
 _RETRY_MS = 2_000
 _TICK_MS = 200
 _NAMING_TIMEOUT_MS = 1_000
-# While a live batch has waited for so long, the backlog waits too.
+# While a live batch has waited for so long, receipts do not flow.
 _SLOW_MS = 1_000
 # Each is a file, so a slow sender would gather one every two seconds.
 _MOST_READY = 256
-# Of a close's timeout, so much is kept for the disk.
+# So few that have a file are sent before a receipt tells whether their windows are still open.
+_MOST_SENT_COPIES = 4
+# A close waits so long for the next receipt. Of its timeout, the second is kept for the disk.
+_CLOSING_MS = 2_000
 _LAST_WRITE_MS = 500
+_POLL_S = 0.01
+# The making of a client waits no longer for the disk.
+_CHECK_S = 0.5
 
 
 class _Naming:
@@ -42,31 +50,55 @@ class _Naming:
     def claim(self) -> bool:
         return self._claim.acquire(blocking=False)
 
+    def is_claimed(self) -> bool:
+        return self._claim.locked()
+
 
 class Spool:
     """The sending thread calls it and never waits for the disk. The methods that end in `_job` run on the keeper's thread, in order."""
 
-    def __init__(self, path: Path, settings: Settings, pin: ClusterPin, session: str, outbox: Outbox, log: Log, wake: Callable[[], None]) -> None:
+    def __init__(
+        self, stem: Path, settings: Settings, pin: ClusterPin, session: str, outbox: Outbox, log: Log, wake: Callable[[], None], start_sender: Callable[[], None],
+    ) -> None:
         self._session = session
         self._outbox = outbox
         self._log = log
         self._wake = wake
         self._max_pending = settings.max_pending
-        self._folder = Folder(path, settings.spool_bytes)
-        self._backlog = Backlog(settings, pin, self._folder, outbox, log)
+        self._new_folder = functools.partial(Folder, stem, settings.spool_bytes, pin, log)
+        self._folder = self._new_folder()
         self._keeper = Keeper(self._folder, log, self._adopted_job)
+        self._on_disk = self._keeper.on_disk
+        self._backlog = Backlog(settings, pin, self._folder, self._keeper, outbox, log, start_sender)
+        self._starting = threading.Lock()
         self._naming: _Naming | None = None
+        self._numbers_on_disk: set[int] = set()
         self._is_writing = False
         self._is_ending = False
         self._retry_at_ms = 0.0
-        self._write_all_at_ms = math.inf
+        self._answered_at_ms = -math.inf
+        self._closing_since_ms = self._write_all_at_ms = self._closed_by_ms = math.inf
 
     def start(self) -> None:
-        self._keeper.start()
+        if self._keeper.start() and self._starting.acquire(blocking=False):
+            self._backlog.start()
 
-    def start_if_shared(self) -> None:
-        """A process that records nothing still sends what others have left."""
-        if self._folder.others():
+    def check(self) -> None:
+        """Reports a spool that cannot be used. A process that records nothing keeps no thread, unless it can send what others have left."""
+        is_idle = []
+
+        def look() -> None:
+            try:
+                folder = self._new_folder()
+                if not Leftovers(folder, self._log).may_exist():
+                    is_idle.append(True)
+                    folder.check()
+            except (OSError, ValueError, FileGone) as failure:
+                self._log.warn("cannot use its spool: %s", failure)
+
+        if thread := start_thread(lambda: off_the_loop(look)):
+            thread.join(_CHECK_S)
+        if not is_idle:
             self.start()
 
     def expect_end(self) -> None:
@@ -75,12 +107,26 @@ class Spool:
 
     def close_within(self, timeout_ms: float) -> None:
         self.expect_end()
+        self._closing_since_ms, self._closed_by_ms = now_ms(), now_ms() + timeout_ms
         self._write_all_at_ms = min(self._write_all_at_ms, now_ms() + min(_WRITE_AFTER_MS, timeout_ms - _LAST_WRITE_MS))
         self._retry_at_ms = min(self._retry_at_ms, self._write_all_at_ms)
+        self._backlog.hurry()
 
     def is_overdue(self) -> bool:
         """Whether a close has waited long enough for receipts."""
-        return now_ms() >= self._write_all_at_ms
+        return now_ms() >= max(self._write_all_at_ms, self._answered_at_ms + _CLOSING_MS)
+
+    def await_backlog(self) -> None:
+        """For a close whose live session is over. This process's own files get time while receipts come, and those of others a short turn."""
+        backlog, outbox, since_ms = self._backlog, self._outbox, self._closing_since_ms
+        backlog.must_wait = outbox.in_memory() > 0
+        while self._keeper.is_running() and not backlog.must_wait and backlog.failed_at_ms < since_ms and now_ms() < self._closed_by_ms:
+            is_awaited = outbox.has_backlog_of_its_own()
+            if not is_awaited and self._keeper.has_looked and not backlog.has_work():
+                return
+            if now_ms() >= _CLOSING_MS + (max(since_ms, self._answered_at_ms, backlog.due_at_ms) if is_awaited else since_ms):
+                return
+            time.sleep(_POLL_S)
 
     def stop(self, timeout: float) -> None:
         self._backlog.stop()
@@ -89,11 +135,13 @@ class Spool:
     def advance(self, cut_buffer: Callable[[], None], node: Address | None, is_in_trouble: bool) -> int:
         """Does what is due, and returns when to call again."""
         outbox, now = self._outbox, now_ms()
-        self.evict_while(lambda copy: bool(copy.file) and (2 * outbox.in_memory() > self._max_pending or len(outbox.ready) > _MOST_READY))
-        batches = [batch for batch in (*outbox.sent.values(), *outbox.ready) if batch.events]
+        is_stalled = is_in_trouble or any(batch.events and batch.in_flight and now - batch.sent_at_ms > _SLOW_MS for batch in outbox.sent.values())
+        # While receipts flow, memory is the quickest way to the cluster.
+        write_from, evict_above = (self._max_pending * eighths / 8 for eighths in ((4, 4) if is_stalled else (6, 7)))
+        self.evict_while(lambda copy: bool(copy.file) and (outbox.in_memory() > evict_above or len(outbox.ready) > _MOST_READY))
         self._backlog.live_node = node
-        self._backlog.must_wait = is_in_trouble or any(batch.has_copy() or (batch.in_flight and now - batch.sent_at_ms > _SLOW_MS) for batch in batches)
-        due_ms = self._write_due_ms(self._unwritten(), self._is_ending and is_in_trouble)
+        self._backlog.must_wait = is_stalled or any(batch.events and batch.has_copy() for batch in (*outbox.sent.values(), *outbox.ready))
+        due_ms = self._write_due_ms(self._unwritten(), self._is_ending and is_in_trouble, outbox.in_memory() >= write_from)
         if now < due_ms:
             return int(min(due_ms, now + _TICK_MS))
         # While the disk fails, the buffer stays uncut, as it would without a spool.
@@ -106,13 +154,13 @@ class Spool:
         batches = (*self._outbox.sent.values(), *self._outbox.ready)
         return [batch for batch in batches if batch.events and not batch.has_copy() and not self.holds(batch)]
 
-    def _write_due_ms(self, unwritten: list[Batch], is_urgent: bool) -> float:
+    def _write_due_ms(self, unwritten: list[Batch], is_urgent: bool, is_crowded: bool) -> float:
         buffer = self._outbox.buffer
         firsts = [batch.events[0] for batch in unwritten] + buffer[:1]
         if self._is_writing or not firsts:
             return math.inf
         events = len(buffer) + sum(len(batch.events) for batch in unwritten)
-        is_crowded = 2 * self._outbox.in_memory() >= self._max_pending and events >= min(self._outbox.batch_events, self._max_pending // 4)
+        is_crowded = is_crowded and events >= min(self._outbox.batch_events, self._max_pending // 4)
         return max(self._retry_at_ms, 0 if is_urgent or is_crowded else min(self._write_all_at_ms, min(event[0] for event in firsts) + _WRITE_AFTER_MS))
 
     def _write(self, batches: list[Batch]) -> None:
@@ -122,15 +170,16 @@ class Spool:
             sequence = sequences.get(id(batch))
             sent_as = None if sequence is None else BatchName(self._session, sequence, batch.stamp_ms, STORED_FRAME)
             batch.copy = Copy()
-            writes.append((batch.copy, Content(batch.events, batch.offset_ms, batch.frame), sent_as))
+            writes.append((batch.copy, batch.content(), sent_as))
         self._is_writing = True
         self._keeper.submit(functools.partial(self._write_job, writes))
 
     def _write_job(self, writes: list[tuple[Copy, Content, BatchName | None]]) -> None:
         try:
             for copy, content, sent_as in writes:
-                copy.file = self._folder.write(content, sent_as)
-            self._folder.sync()
+                if not copy.has_failed:
+                    copy.file = self._on_disk(self._folder.write, content, sent_as, copy.claim)
+            self._on_disk(self._folder.sync)
         except Exception:
             self._retry_at_ms = now_ms() + _RETRY_MS
             raise
@@ -139,6 +188,21 @@ class Spool:
                 copy.has_failed = copy.file is None
             self._is_writing = False
             self._note_progress()
+
+    def has_room(self) -> bool:
+        """Whether another batch may be numbered. Such a one cannot be evicted."""
+        ready, sent = self._outbox.ready, self._outbox.sent.values()
+        if self._naming or 4 * sum(len(batch.events) for batch in sent) > self._max_pending:
+            return False
+        return not (ready and ready[0].has_copy() and sum(batch.has_copy() for batch in sent) >= _MOST_SENT_COPIES)
+
+    def correct_dates(self, batch: Batch) -> None:
+        """For one that is about to be numbered, after which its dates are final."""
+        if corrected := batch.content().corrected_by(batch.dating):
+            copy, batch.events, batch.offset_ms = batch.copy, corrected.events, corrected.offset_ms
+            if copy and batch.follow(copy).copy:
+                self._keeper.submit(functools.partial(self._replace_job, self._folder.replace, copy, [(batch.copy, corrected)]))
+        batch.undated = batch.dating = None
 
     def name(self, batch: Batch, sequence: int, form: int) -> None:
         """Holds a numbered batch until its file says so. Then no later process can send its events under another name."""
@@ -149,19 +213,26 @@ class Spool:
 
     def _name_job(self, naming: _Naming, copy: Copy, sent_as: BatchName) -> None:
         try:
-            if copy.file:
-                copy.file = self._folder.rename(copy.file, sent_as)
-                self._folder.sync()
+            try:
+                if copy.file and not naming.is_claimed():
+                    copy.file = self._on_disk(self._folder.rename, copy.file, sent_as)
+                    self._on_disk(self._folder.sync)
+            except FileGone:
+                self._note_gone([copy])
             naming.is_done = not copy.is_taken and naming.claim()
-        except FileGone:
-            copy.file, copy.is_taken = None, True
         finally:
             naming.until_ms = 0
             self._wake()
             if not naming.is_done and copy.file and copy.file.sent_as:
-                # It was never sent, and its number will be called settled.
-                with contextlib.suppress(FileGone, OSError):
-                    copy.file = self._folder.rename(copy.file, None)
+                # It was never sent.
+                with contextlib.suppress(FileGone):
+                    copy.file = self._on_disk(self._folder.make_new, copy.file)
+
+    def _note_gone(self, copies: list[Copy]) -> None:
+        """Memory still has their events, and sends them unless another process may."""
+        is_deleted = self._on_disk(self._folder.is_undisturbed)
+        for copy in copies:
+            copy.file, copy.has_failed, copy.is_taken = None, is_deleted, not is_deleted
 
     def holds(self, batch: Batch) -> bool:
         return self._naming is not None and self._naming.batch is batch
@@ -170,34 +241,60 @@ class Spool:
         return self._naming is not None
 
     def end_naming(self) -> int | None:
-        """Lets the held batch go once its name is durable. If the disk fails or is slow, evicts it, and returns its number."""
+        """Lets the held batch go once its name is durable. If the disk fails or is slow, returns the number of one that is left to its file."""
         naming = self._naming
-        if naming and naming.is_done:
-            self._naming = None
-        elif naming and now_ms() >= naming.until_ms and naming.claim():
-            self._naming = None
-            self._outbox.unnumber(naming.sequence)
-            self._evict_first()
-            self.evict_while(lambda copy: True)
-            return naming.sequence
-        return None
+        if not naming or not (naming.is_done or (now_ms() >= naming.until_ms and naming.claim())):
+            return None
+        self._naming = None
+        if naming.is_done:
+            return None
+        # Those that have no file yet do without one.
+        for batch in (naming.batch, *self._outbox.ready):
+            if batch.copy and batch.copy.claim():
+                batch.copy.has_failed = True
+        if not naming.batch.has_copy():
+            return None
+        self._outbox.unnumber(naming.sequence)
+        self._keep_unsettled(naming.sequence, lambda: None)
+        self._evict_first()
+        self.evict_while(lambda copy: True)
+        return naming.sequence
 
-    def settled(self, batch: Batch) -> None:
+    def settled(self, sequence: int, batch: Batch) -> None:
         """Takes a batch that has its final answer."""
+        if batch.events:
+            self._answered_at_ms = now_ms()
         if copy := batch.copy:
-            parts = [(part.copy, Content(part.events, part.offset_ms)) for part in batch.parts if part.copy]
-            self._keeper.submit(functools.partial(self._replace_job, copy, parts))
+            parts = [(part.copy, part.content()) for part in batch.parts if part.copy]
+            self._keep_unsettled(sequence, functools.partial(self._replace_job, self._folder.settle, copy, parts))
 
-    def _replace_job(self, copy: Copy, parts: list[tuple[Copy, Content]]) -> None:
+    def _keep_unsettled(self, sequence: int, job: Callable[[], None]) -> None:
+        def run() -> None:
+            job()
+            self._numbers_on_disk.remove(sequence)
+            self._wake()
+
+        self._numbers_on_disk.add(sequence)
+        self._keeper.submit(run)
+
+    def numbers_on_disk(self) -> set[int]:
+        """Those of finished batches that a file may still have. The cluster must be able to tell the next process their fate."""
+        return self._numbers_on_disk.copy()
+
+    def may_leave(self) -> bool:
+        """Whether no retry can come, from this process or the next."""
+        return not self._outbox.holds_events() and not self._numbers_on_disk
+
+    def _replace_job(self, replace: Callable[[SpoolFile, list[Content]], list[SpoolFile | None]], whole: Copy, parts: list[tuple[Copy, Content]]) -> None:
         try:
-            files = self._folder.replace(copy.file, [content for _, content in parts]) if copy.file else [None] * len(parts)
+            files = self._on_disk(replace, whole.file, [content for _, content in parts]) if whole.file else [None] * len(parts)
             for (part, _), file in zip(parts, files, strict=True):
                 part.file, part.has_failed = file, file is None
-        except Exception:
-            for part, _ in parts:
-                part.is_taken = True
-            raise
+        except FileGone:
+            self._note_gone([part for part, _ in parts])
         finally:
+            for part, _ in parts:
+                part.is_taken = not part.file and not part.has_failed
             self._note_progress()
 
     def evict_while(self, condition: Callable[[Copy], bool]) -> None:
@@ -214,12 +311,12 @@ class Spool:
     def _hand_over_job(self, batch: Batch) -> None:
         self._outbox.hand_over(batch)
         if batch.copy and batch.copy.file:
-            self._backlog.add(batch.copy.file)
+            self._backlog.add(Entry(batch.copy.file, batch.position, batch.dating))
         self._note_progress()
 
     def _adopted_job(self, file: SpoolFile) -> None:
         self._outbox.adopt(file.events)
-        self._backlog.add(file)
+        self._backlog.add(Entry(file))
 
     def _note_progress(self) -> None:
         self._outbox.notify()

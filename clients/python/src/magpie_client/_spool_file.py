@@ -7,14 +7,17 @@ import secrets
 import time
 import zlib
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
+from ._clock import Dating, dates_of
 from ._wire import NO_LABELS, Event
 
 # In place of a form: the file holds the frame that was sent.
 STORED_FRAME = 0
 
 _VERSION = 1
+_COLUMNS = 8
 _BLOCK_BYTES = 4096
 _FILE_NAME = re.compile(r"(\d{13})-([0-9a-f]{16})-(\d+)-(\d+)\.(?:new|([0-9a-f]{16})\.(\d+)\.(-?\d+)\.([036])\.sent)", re.ASCII)
 
@@ -38,6 +41,7 @@ class SpoolFile(NamedTuple):
     events: int
     size: int
     sent_as: BatchName | None
+    left_in: Path | None = None  # another process's folder, while it is still there
 
     @staticmethod
     def for_content(content: bytes, events: int, sent_as: BatchName | None) -> "SpoolFile":
@@ -70,12 +74,21 @@ class Content:
     events: list[Event]
     offset_ms: int = 0
     frame: bytes = b""
+    undated: list[Event] | None = None  # the events as they were recorded, while a greeting may yet correct their dates
+
+    def corrected_by(self, dating: Dating | None) -> "Content | None":
+        corrected = dating.correct(self.undated, dates_of(self.events, self.offset_ms)) if dating and self.undated else None
+        return corrected and Content(*corrected)
 
     def encode(self) -> bytes:
-        recorded, given, merchants, regions, latencies, failed, _, details = zip(*self.events, strict=True)
-        times = [recorded_ms + self.offset_ms if time_ms is None else time_ms for recorded_ms, time_ms in zip(recorded, given, strict=True)]
+        _, _, merchants, regions, latencies, failed, _, details = zip(*self.events, strict=True)
+        times = dates_of(self.events, self.offset_ms)
         tuples, amounts, units = zip(*[detail or (NO_LABELS, 0, None) for detail in details], strict=True)
         columns = [times, merchants, regions, latencies, failed, tuples, amounts, units]
+        if self.undated:
+            # Both of the host's clocks, as differences that take next to no room.
+            clocks = [(event[0] - time_ms, event[6] - time_ms) if event[1] is None else (None, None) for event, time_ms in zip(self.undated, times, strict=True)]
+            columns += zip(*clocks, strict=True)
         text = json.dumps([_VERSION, self.frame, *columns], separators=(",", ":"), ensure_ascii=False, default=lambda data: data.decode("latin-1"))
         return gzip.compress(text.encode("latin-1"), compresslevel=3, mtime=0)
 
@@ -85,12 +98,15 @@ class Content:
             version, frame, *columns = json.loads(gzip.decompress(data).decode("latin-1"))
             events: list[Event] = [
                 (0, time_ms, _bytes(merchant), _bytes(region), latency_us, failed, 0, (_bytes(labels), amount, None if unit is None else _bytes(unit)))
-                for time_ms, merchant, region, latency_us, failed, labels, amount, unit in zip(*columns, strict=True)]
+                for time_ms, merchant, region, latency_us, failed, labels, amount, unit in zip(*columns[:_COLUMNS], strict=True)]
+            undated = [
+                event if recorded_ms is None else (time_ms + recorded_ms, None, *event[2:6], time_ms + system_ms, event[7])
+                for event, time_ms, recorded_ms, system_ms in zip(events, columns[0], *columns[_COLUMNS:], strict=True)] if columns[_COLUMNS:] else None
         except (OSError, EOFError, zlib.error, ValueError, TypeError) as fault:
             raise DamagedFile(f"{file.name} is damaged: {fault}") from fault
         if version != _VERSION or len(events) != file.events:
             raise DamagedFile(f"{file.name} does not hold what its name says")
-        return Content(events, 0, _bytes(frame))
+        return Content(events, 0, _bytes(frame), undated)
 
 
 def _bytes(text: str) -> bytes:

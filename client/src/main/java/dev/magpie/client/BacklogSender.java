@@ -46,6 +46,10 @@ final class BacklogSender implements Host.Guest {
   private long answerByMs = NEVER;
   // It is never, while there is nothing to send or the live session has no link.
   private long resumeAtMs = NEVER;
+  private long dueAtMs = Long.MIN_VALUE;
+  private long failedAtMs = Long.MIN_VALUE;
+  private boolean lacksDisk;
+  private boolean isHurried;
 
   BacklogSender(Spool spool, Settings settings, Host host, RandomGenerator random) {
     this.spool = spool;
@@ -56,6 +60,26 @@ final class BacklogSender implements Host.Guest {
 
   void learnCluster(String id) {
     clusterId = id;
+  }
+
+  /** A client that is closing cannot wait for a better moment. */
+  void hurry() {
+    isHurried = true;
+    resumeAtMs = NEVER;
+  }
+
+  /** When the batch after the last answer is due. */
+  long dueAtMs() {
+    return dueAtMs;
+  }
+
+  long failedAtMs() {
+    return failedAtMs;
+  }
+
+  /** Whether the disk did not give the last file that it was asked for. */
+  boolean lacksDisk() {
+    return lacksDisk;
   }
 
   /**
@@ -74,10 +98,11 @@ final class BacklogSender implements Host.Guest {
     if (url == null || !spool.counts.hasBacklog()) {
       disconnect();
       resumeAtMs = NEVER;
+      lacksDisk = false;
       return NEVER;
     }
     if (resumeAtMs == NEVER) {
-      resumeAtMs = nowMs + random.nextLong(START_WITHIN_MS);
+      resumeAtMs = Math.max(dueAtMs, nowMs + (isHurried ? 0 : random.nextLong(START_WITHIN_MS)));
     }
     if (nowMs < resumeAtMs || !mayGo) {
       return mayGo ? resumeAtMs : NEVER;
@@ -91,7 +116,7 @@ final class BacklogSender implements Host.Guest {
     long clusterMs = greeting.timeMs() + nowMs - greetedAtMs;
     long quietMs = Math.min(MAX_QUIET_MS, greeting.windowMs() / 10);
     long sinceQuietMs = Math.floorMod(clusterMs + quietMs, greeting.windowMs());
-    if (sinceQuietMs < 2 * quietMs) {
+    if (sinceQuietMs < 2 * quietMs && !isHurried) {
       resumeAtMs = nowMs + 2 * quietMs - sinceQuietMs + random.nextLong(quietMs);
       return resumeAtMs;
     }
@@ -104,6 +129,7 @@ final class BacklogSender implements Host.Guest {
       }
       unsettled = loading.isCompletedExceptionally() ? null : loading.join();
       loading = null;
+      lacksDisk = unsettled == null && spool.counts.hasBacklog();
     }
     if (unsettled == null) {
       resumeAtMs = nowMs + TROUBLE_PAUSE_MS;
@@ -198,6 +224,7 @@ final class BacklogSender implements Host.Guest {
     answerByMs = NEVER;
     long pauseMs = Math.max(MIN_PAUSE_MS, batch.size() / MAX_EVENTS_PER_MS);
     resumeAtMs = nowMs + Math.max(Math.max(pauseMs, wishedMs), 2 * (nowMs - batch.lastSentMs));
+    dueAtMs = resumeAtMs;
     batch.settledMs = nowMs;
     settings.tell(batch, outcome);
     if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
@@ -218,6 +245,7 @@ final class BacklogSender implements Host.Guest {
   public void wake() {}
 
   private void backOff() {
+    failedAtMs = host.nowMs();
     disconnect();
     resumeAtMs = host.nowMs() + TROUBLE_PAUSE_MS + random.nextLong(TROUBLE_PAUSE_MS);
   }

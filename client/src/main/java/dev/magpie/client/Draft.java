@@ -139,7 +139,7 @@ final class Draft {
     for (Draft part : parts.values()) {
       part.partOf = Math.min(sent.partOf, sent.id().sequence());
       // The batch's file must give way to its parts' before any of them is sent.
-      part.copy = DiskCopy.exists(sent.copy) ? new DiskCopy(part.events.size()) : null;
+      part.copy = DiskCopy.exists(sent.copy) ? new DiskCopy(part, DiskCopy.State.PLACING) : null;
     }
     return List.copyOf(parts.values());
   }

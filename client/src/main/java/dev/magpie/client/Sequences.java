@@ -71,9 +71,9 @@ final class Sequences {
   }
 
   /** For a batch that was never sent. Its number becomes a gap. */
-  void leaveToFile(SentBatch batch, DiskCopy copy) {
+  void leaveToFile(SentBatch batch) {
     Long sequence = batch.id().sequence();
-    outbox.leaveToFile(copy, batch.frame.length);
+    outbox.leaveToFile(batch);
     unsettled.remove(sequence);
     gaps.add(sequence);
   }

@@ -3,16 +3,20 @@ package dev.magpie.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.client.DiskCopy.State;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.stream.Stream;
@@ -42,17 +46,31 @@ final class Spool {
   /** Each takes heap beside its events. So many last eight minutes, longer than windows wait. */
   private static final int MAX_DRAFTS = 256;
 
+  /** A piece of work that has taken so long may never end. */
+  private static final long STUCK_MS = 5_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private record Accepted(long atMs, long events) {}
+
+  private interface Work {
+    void run() throws IOException;
+  }
 
   final SpoolCounts counts;
   private final Settings settings;
   private final SpoolFolder folder;
   private final Outbox outbox;
   private final SpoolBacklog backlog;
+  private final SpoolLeftovers leftovers;
   private final ScheduledThreadPoolExecutor thread;
   // The batches that are sent and not answered. Only one that is here gets a copy, under this lock.
   private final Set<SentBatch> inFlight = new LinkedHashSet<>();
+  private final NavigableSet<Long> numbersOnDisk = new ConcurrentSkipListSet<>();
   private volatile Runnable wake = () -> {};
+  private volatile long flowsUntilMs;
+  private volatile long stuckAtMs = NEVER;
+  private volatile boolean mayAdoptMore = true;
 
   // These belong to the thread.
   private final Deque<Accepted> recent = new ArrayDeque<>();
@@ -65,7 +83,11 @@ final class Spool {
     this.folder = folder;
     this.outbox = outbox;
     this.counts = counts;
-    backlog = new SpoolBacklog(settings.source(), folder, counts);
+    backlog = new SpoolBacklog(settings.source(), folder, outbox, counts);
+    leftovers = new SpoolLeftovers(settings.source(), folder, backlog::adopt);
+    if (settings.clusterId() != null) {
+      folder.learnCluster(settings.clusterId());
+    }
     thread =
         new ScheduledThreadPoolExecutor(
             1,
@@ -80,18 +102,54 @@ final class Spool {
   @SuppressWarnings("FutureReturnValueIgnored") // A tick never throws.
   void start(Runnable wakeSender) {
     wake = wakeSender;
+    submit(folder::check);
     thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+  }
+
+  /** It must come before any batch is sent. */
+  void learnCluster(String id) {
+    if (folder.cluster() == null) {
+      folder.learnCluster(id);
+      submit(this::watch);
+    }
+  }
+
+  /** While receipts flow, memory is the quickest way to the cluster. */
+  void noteFlowsUntil(long timeMs) {
+    flowsUntilMs = timeMs;
+  }
+
+  boolean isStuck() {
+    return EventLoop.nowMs() >= stuckAtMs;
+  }
+
+  /** Whether it has yet to look for the files of ended clients, or needs the cluster's id to. */
+  boolean mayAdoptMore() {
+    return mayAdoptMore;
   }
 
   void wakeSender() {
     wake.run();
   }
 
+  private void submit(Work work) {
+    var unused = call(work);
+  }
+
+  private CompletableFuture<?> call(Work work) {
+    return ask(
+        () -> {
+          work.run();
+          return null;
+        });
+  }
+
   /** The future fails if the work does, and never completes while the disk hangs. */
-  private <T> CompletableFuture<T> submit(Callable<T> work) {
+  private <T> CompletableFuture<T> ask(Callable<T> work) {
     CompletableFuture<T> done = new CompletableFuture<>();
     Runnable task =
         () -> {
+          stuckAtMs = EventLoop.nowMs() + STUCK_MS;
           try {
             backlog.takeEvicted();
             done.complete(work.call());
@@ -99,6 +157,7 @@ final class Spool {
             warn(failure);
             done.completeExceptionally(failure);
           }
+          stuckAtMs = NEVER;
           wakeSender();
         };
     try {
@@ -116,25 +175,39 @@ final class Spool {
   private void tick() {
     try {
       long nowMs = EventLoop.nowMs();
+      stuckAtMs = nowMs + STUCK_MS;
       recent.add(new Accepted(nowMs, outbox.accepted()));
       while (nowMs - recent.element().atMs >= UNANSWERED_MS) {
         overdueBelow = recent.remove().events;
       }
-      if (nowMs >= writeAtMs && (firstWithoutCopy() < overdueBelow || outbox.isHalfFull())) {
+      boolean flows = nowMs < flowsUntilMs;
+      if (nowMs >= writeAtMs
+          && (firstWithoutCopy() < overdueBelow || outbox.isFullerThan(flows ? 6 : 4))) {
         writeAtMs = nowMs + (copyAll() ? 0 : PAUSE_AFTER_FAILURE_MS);
         wakeSender();
       }
-      outbox.evict(copy -> outbox.isHalfFull() || outbox.drafts() > MAX_DRAFTS);
+      outbox.evict(copy -> outbox.isFullerThan(flows ? 7 : 4) || outbox.drafts() > MAX_DRAFTS);
       backlog.takeEvicted();
       if (nowMs >= watchAtMs) {
         watchAtMs = nowMs + WATCH_MS;
-        folder.watch(backlog::adopt);
-        if (counts.hasBacklog()) {
-          wakeSender();
-        }
+        watch();
       }
     } catch (Throwable failure) {
       warn(failure);
+    }
+    stuckAtMs = NEVER;
+  }
+
+  private void watch() throws IOException {
+    boolean wasAwaited = mayAdoptMore;
+    try {
+      folder.tidy();
+      leftovers.adopt();
+    } finally {
+      mayAdoptMore = leftovers.needCluster();
+      if (wasAwaited || counts.hasBacklog()) {
+        wakeSender();
+      }
     }
   }
 
@@ -180,14 +253,16 @@ final class Spool {
       if (batch == null) {
         return false;
       }
-      copy = new DiskCopy(batch.size());
+      copy = new DiskCopy(batch.size(), batch.position, State.DRAFTED);
       batch.copy = copy;
     }
     try {
       SpoolFile file = new SpoolFile(Draft.of(batch).toFrame(batch.id()), batch.frame);
-      write(copy, file, nameOf(batch, SpoolName.AS_STORED));
+      copy.name =
+          folder.write(
+              copy.events, file.toBytes(), nameOf(batch, SpoolName.AS_STORED), copy::beginPlacing);
     } finally {
-      copy.failed = copy.name == null;
+      noteName(copy, copy.name);
     }
     return true;
   }
@@ -199,23 +274,24 @@ final class Spool {
     }
     DiskCopy copy = requireNonNull(draft.copy);
     try {
-      write(copy, backlog.fileOf(draft), null);
+      byte[] bytes = SpoolFile.of(settings.source(), draft).toBytes();
+      copy.name = folder.write(copy.events, bytes, null, copy::beginPlacing);
     } finally {
-      copy.failed = copy.name == null;
+      noteName(copy, copy.name);
     }
     return true;
   }
 
-  private void write(DiskCopy copy, SpoolFile file, SpoolName.@Nullable Sent sent)
-      throws IOException {
-    byte[] bytes = file.toBytes();
-    SpoolName name = SpoolName.fresh(copy.events, bytes.length).as(sent);
-    folder.checkRoom(name);
-    folder.prepare(name, SpoolFolder.NO_SPLIT, bytes);
-    // A rename that reports an error may have happened, so the events are no longer memory's alone.
+  private void noteName(DiskCopy copy, @Nullable SpoolName name) {
     copy.name = name;
-    folder.publish(name, SpoolFolder.NO_SPLIT);
-    counts.noteWritten(copy);
+    copy.draft = name == null ? copy.draft : null;
+    counts.note(copy, name == null ? State.NONE : State.WRITTEN);
+  }
+
+  /** Memory still has the events, and sends them unless another process may. */
+  private void noteGone(DiskCopy copy) {
+    copy.name = null;
+    counts.note(copy, folder.isUndisturbed() ? State.NONE : State.TAKEN);
   }
 
   private static SpoolName.Sent nameOf(SentBatch batch, int form) {
@@ -227,20 +303,45 @@ final class Spool {
   /** Once this has completed normally, the batch may be sent. */
   CompletableFuture<?> name(SentBatch batch) {
     DiskCopy copy = requireNonNull(batch.copy);
-    return submit(
+    return call(
         () -> {
-          if (!copy.failed) {
-            SpoolName name = copy.name;
-            if (name == null) {
-              throw new IOException("a file is gone, or the disk is slow");
+          try {
+            if (copy.name != null && counts.isInMemory(copy)) {
+              copy.name =
+                  folder.rename(copy.name, nameOf(batch, SpoolName.formFor(batch.frame[0])));
+              folder.sync();
             }
-            SpoolName named = name.as(nameOf(batch, SpoolName.formFor(batch.frame[0])));
-            folder.rename(name, named);
-            copy.name = named;
-            folder.sync();
+          } catch (NoSuchFileException gone) {
+            noteGone(copy);
           }
-          return null;
+          if (copy.name == null && !copy.is(State.NONE)) {
+            throw new IOException("another process may have one of its files");
+          }
         });
+  }
+
+  /** For a batch that was left to its file, which may have been given its number. */
+  void unname(long sequence) {
+    // Evicted files are made new before any work.
+    keepUnsettled(sequence, () -> {});
+  }
+
+  private void keepUnsettled(long sequence, Work work) {
+    numbersOnDisk.add(sequence);
+    submit(
+        () -> {
+          work.run();
+          numbersOnDisk.remove(sequence);
+        });
+  }
+
+  /**
+   * The lowest number of a finished batch that a file may still have, or the greatest long. The
+   * cluster must be able to tell the next process its fate.
+   */
+  long firstNumberOnDisk() {
+    Long first = numbersOnDisk.ceiling(0L);
+    return first == null ? Long.MAX_VALUE : first;
   }
 
   void noteSent(SentBatch batch) {
@@ -257,46 +358,44 @@ final class Spool {
   }
 
   /** For a batch of the live session. Its file gives way to those of the parts that go again. */
-  void settle(DiskCopy copy, List<Draft> parts) {
+  void settle(long sequence, DiskCopy whole, List<Draft> parts) {
     // They have none if the batch's own write had failed by then.
     List<DiskCopy> copies = parts.stream().flatMap(part -> Stream.ofNullable(part.copy)).toList();
-    var unused =
-        submit(
-            () -> {
-              if (copy.name == null) {
-                copies.forEach(part -> part.failed = true);
-              } else {
-                backlog.replace(copy.name, parts, copies);
-                copies.stream().filter(part -> !part.failed).forEach(counts::noteWritten);
-              }
-              return null;
-            });
+    keepUnsettled(
+        sequence,
+        () -> {
+          try {
+            List<@Nullable SpoolName> names =
+                whole.name == null ? null : folder.settle(whole.name, parts);
+            for (int i = 0; i < copies.size(); i++) {
+              noteName(copies.get(i), names == null ? null : names.get(i));
+            }
+          } catch (NoSuchFileException gone) {
+            copies.forEach(this::noteGone);
+          }
+        });
   }
 
   /** See {@link SpoolBacklog#next}. */
   CompletableFuture<SpoolBacklog.@Nullable Next> nextOfBacklog(long stampMs, int form) {
-    return submit(() -> backlog.next(stampMs, form));
+    return ask(() -> backlog.next(stampMs, form));
   }
 
   void settleBacklog(SpoolBacklog.Next sent, Outcome outcome) {
-    var unused =
-        submit(
-            () -> {
-              backlog.settle(sent, outcome);
-              return null;
-            });
+    submit(() -> backlog.settle(sent, outcome));
   }
 
   /** Writes whatever is unanswered, and ends the thread. */
-  void close(Runnable whenClosed) {
-    var unused =
-        submit(
-                () -> {
-                  thread.shutdown();
-                  copyAll();
-                  folder.close();
-                  return null;
-                })
-            .whenComplete((closed, failure) -> whenClosed.run());
+  CompletableFuture<?> close() {
+    return call(
+        () -> {
+          thread.shutdown();
+          try {
+            copyAll();
+            folder.tidy();
+          } finally {
+            folder.release();
+          }
+        });
   }
 }

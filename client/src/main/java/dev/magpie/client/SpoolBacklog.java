@@ -1,15 +1,18 @@
 package dev.magpie.client;
 
-import static java.util.Objects.requireNonNull;
+import static dev.magpie.client.SpoolCounts.NOT_OURS;
 
+import dev.magpie.client.DiskCopy.State;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Receipt;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,63 +22,113 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolBacklog {
   /**
+   * @param position that of its batch, if this client has recorded its events
+   */
+  record Entry(SpoolName name, long position) {}
+
+  /**
    * A batch whose name is synced.
    *
    * @param batch has its events, in a form that needs no list
    * @param frame what is sent
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Next(SpoolName name, SentBatch batch, byte[] frame) {}
+  record Next(Entry entry, SentBatch batch, byte[] frame) {}
+
+  /**
+   * Those that were sent come first, since the cluster remembers them only for a day. Then a flush
+   * may wait for this client's own.
+   */
+  private static final Comparator<Entry> IN_ORDER_OF_SENDING =
+      Comparator.comparing((Entry entry) -> entry.name.sent() == null)
+          .thenComparingLong(Entry::position)
+          .thenComparing(entry -> entry.name.key());
 
   private final String source;
-  private final String session = BatchId.SPOOLING + MagpieClient.randomName();
   private final SpoolFolder folder;
+  private final Outbox outbox;
   private final SpoolCounts counts;
-  private final NavigableSet<SpoolName> files = new TreeSet<>(SpoolName.IN_ORDER_OF_SENDING);
+  private final NavigableSet<Entry> files = new TreeSet<>(IN_ORDER_OF_SENDING);
   // They get another turn after all others.
-  private final List<SpoolName> unreadable = new ArrayList<>();
+  private final List<Entry> unreadable = new ArrayList<>();
+  // How many of all those have each position.
+  private final TreeMap<Long, Integer> positions = new TreeMap<>();
+  private String session = newSession();
   private long nextSequence;
 
-  SpoolBacklog(String source, SpoolFolder folder, SpoolCounts counts) {
+  SpoolBacklog(String source, SpoolFolder folder, Outbox outbox, SpoolCounts counts) {
     this.source = source;
     this.folder = folder;
+    this.outbox = outbox;
     this.counts = counts;
   }
 
+  private static String newSession() {
+    return BatchId.SPOOLING + MagpieClient.randomName();
+  }
+
   void adopt(SpoolName name) {
-    if (files.add(name)) {
+    if (add(new Entry(name, NOT_OURS))) {
       counts.noteAdopted(name.events());
     }
   }
 
+  private boolean add(Entry entry) {
+    boolean isNew = files.add(entry);
+    if (isNew) {
+      count(entry, 1);
+    }
+    return isNew;
+  }
+
+  private void remove(Entry entry) {
+    files.remove(entry);
+    count(entry, -1);
+  }
+
+  private void count(Entry entry, int more) {
+    positions.merge(entry.position, more, (held, added) -> held + added == 0 ? null : held + added);
+    counts.noteFirstInBacklog(positions.isEmpty() ? NOT_OURS : positions.firstKey());
+  }
+
   /** Takes the files that memory has let go of. None of them has been sent. */
-  void takeEvicted() {
-    for (DiskCopy copy : counts.takeEvicted()) {
+  void takeEvicted() throws IOException {
+    for (DiskCopy copy : counts.evicted()) {
       SpoolName name = copy.name;
-      // Work that was asked for earlier may have yet to run, and must not rename the file.
-      copy.name = null;
-      if (name == null) {
-        lose(copy.events, copy.failed, "their file is gone or could not be written");
-        continue;
-      }
       try {
-        if (files.contains(name) || unreadable.contains(name)) {
-          throw new IOException("their file has been with another process");
+        if (name != null) {
+          // If it has got a number, that has become a gap.
+          add(new Entry(name.sent() == null ? name : folder.makeNew(name), copy.position));
+        } else if (copy.is(State.NONE) && copy.draft != null) {
+          outbox.takeBack(copy.draft);
+        } else {
+          lose(copy.events, copy.is(State.NONE), "their file is gone");
         }
-        if (name.sent() != null) {
-          // Its number has become a gap.
-          folder.rename(name, name.as(null));
-        }
-        files.add(name.as(null));
-      } catch (IOException failure) {
-        lose(copy.events, false, failure);
+      } catch (NoSuchFileException gone) {
+        lose(copy.events, false, "their file is gone");
       }
+      counts.noteHandedOver(copy);
     }
   }
 
-  private void lose(int events, boolean neverSent, Object reason) {
+  private void lose(int events, boolean neverSent, String reason) {
     counts.noteLost(neverSent ? events : 0, neverSent ? 0 : events);
-    Warnings.UNSAVED.warn("{}: {}", events + " spooled events of " + source, reason.toString());
+    Warnings.UNSAVED.warn("{}: {}", events + " spooled events of " + source, reason);
+  }
+
+  private void noteGone(SpoolName name, int events) {
+    if (name.leftIn() != null) {
+      counts.noteAdopted(-events);
+    } else {
+      lose(events, false, "something else has removed their file");
+    }
+    leaveSession();
+  }
+
+  /** For a file that may have a number, which a later batch of this session would call settled. */
+  private void leaveSession() {
+    session = newSession();
+    nextSequence = 0;
   }
 
   /** The first file, which stays first until it is settled. Null if none can be read. */
@@ -85,18 +138,21 @@ final class SpoolBacklog {
       unreadable.clear();
     }
     while (!files.isEmpty()) {
-      SpoolName name = files.first();
+      Entry entry = files.first();
       Next next;
       try {
-        next = open(name, stampMs, SpoolName.formFor(form));
+        next = open(entry, stampMs, SpoolName.formFor(form));
       } catch (NoSuchFileException gone) {
-        files.remove(name);
-        lose(name.events(), false, "their file is gone, perhaps to another process");
+        noteGone(entry.name, entry.name.events());
+        remove(entry);
         continue;
       } catch (IOException | RuntimeException failure) {
-        files.remove(name);
-        unreadable.add(name);
+        files.remove(entry);
+        unreadable.add(entry);
         Warnings.SPOOL.warn("{} cannot read from its spool: {}", source, failure.toString());
+        if (entry.name.sent() != null) {
+          leaveSession();
+        }
         continue;
       }
       if (next != null) {
@@ -108,12 +164,13 @@ final class SpoolBacklog {
   }
 
   /** Null if the file was damaged. */
-  private @Nullable Next open(SpoolName name, long stampMs, int form) throws IOException {
+  private @Nullable Next open(Entry entry, long stampMs, int form) throws IOException {
+    SpoolName name = entry.name;
     SpoolFile file = folder.read(name);
     if (file == null) {
-      folder.delete(name);
-      files.remove(name);
+      folder.remove(name);
       lose(name.events(), name.sent() == null, "their file is damaged");
+      remove(entry);
       return null;
     }
     SpoolName.Sent sent =
@@ -134,89 +191,47 @@ final class SpoolBacklog {
       batch.leftOut = draft.described;
     }
     if (name.sent() == null) {
+      name = folder.rename(name, sent);
       nextSequence++;
-      folder.rename(name, name.as(sent));
-      files.remove(name);
-      files.add(name.as(sent));
     } else {
+      name = name.leftIn() == null ? name : folder.take(name);
       batch.attempts = 1;
     }
-    return new Next(name.as(sent), batch, frame);
+    Entry named = new Entry(name, entry.position);
+    files.remove(entry);
+    files.add(named);
+    return new Next(named, batch, frame);
   }
 
+  /** The next batch calls this one settled, so what is left of it must have new files by then. */
   void settle(Next sent, Outcome outcome) throws IOException {
     SentBatch batch = sent.batch;
-    List<Draft> parts = Draft.toSendAgain(batch, outcome);
-    List<DiskCopy> copies = parts.stream().map(part -> new DiskCopy(part.events.size())).toList();
-    Receipt receipt = Outbox.receiptIn(outcome);
-    if (!files.remove(sent.name)) {
+    Entry entry = sent.entry;
+    if (!files.contains(entry)) {
       return;
     }
+    List<Draft> parts = Draft.toSendAgain(batch, outcome);
+    try {
+      List<@Nullable SpoolName> names = folder.settle(entry.name, parts);
+      for (int i = 0; i < parts.size(); i++) {
+        SpoolName name = names.get(i);
+        if (name == null) {
+          outbox.takeBack(parts.get(i));
+        } else {
+          add(new Entry(name, entry.position));
+        }
+      }
+    } catch (NoSuchFileException gone) {
+      noteGone(entry.name, parts.stream().mapToInt(part -> part.events.size()).sum());
+    }
+    Receipt receipt = Outbox.receiptIn(outcome);
     long saved = receipt == null ? 0 : receipt.saved();
     long redated = receipt == null ? 0 : receipt.redated().size();
     long refused = outcome instanceof Outcome.Refused ? batch.size() : 0;
     long unknown = outcome instanceof Outcome.Unknown ? batch.size() : 0;
     long ignored = receipt == null ? 0 : batch.leftOut;
-    try {
-      replace(sent.name, parts, copies);
-    } finally {
-      counts.noteSettled(
-          new ClientStats(saved, redated, 0, 0, 0, refused, unknown, 0, 0, 0, ignored, 0));
-      for (DiskCopy copy : copies) {
-        if (copy.name != null) {
-          files.add(copy.name);
-        } else {
-          lose(copy.events, copy.failed, "their file is gone or could not be written");
-        }
-      }
-    }
-  }
-
-  SpoolFile fileOf(Draft draft) {
-    return new SpoolFile(draft.toFrame(new BatchId(source, session, 0)), new byte[0]);
-  }
-
-  /**
-   * Removes a settled batch's file, and gives each of its parts one. A copy that then has no name
-   * and has not failed must never be sent, since another process may have its events.
-   */
-  void replace(SpoolName name, List<Draft> parts, List<DiskCopy> copies) throws IOException {
-    if (parts.isEmpty()) {
-      folder.delete(name);
-      return;
-    }
-    if (parts.size() == 1 && copies.get(0).events == name.events()) {
-      folder.rename(name, name.as(null));
-      copies.get(0).name = name.as(null);
-      return;
-    }
-    String split = MagpieClient.randomName();
-    List<@Nullable SpoolName> prepared = new ArrayList<>();
-    for (Draft part : parts) {
-      prepared.add(prepare(part, split));
-    }
-    folder.beginSplit(name, split);
-    for (int i = 0; i < parts.size(); i++) {
-      DiskCopy copy = copies.get(i);
-      copy.name = prepared.get(i);
-      copy.failed = copy.name == null;
-      if (!copy.failed) {
-        folder.publish(requireNonNull(copy.name), split);
-      }
-    }
-    folder.endSplit(split);
-  }
-
-  /** Null if it cannot be written. A part may exceed the spool's limit. */
-  private @Nullable SpoolName prepare(Draft part, String split) {
-    byte[] bytes = fileOf(part).toBytes();
-    SpoolName name = SpoolName.fresh(part.events.size(), bytes.length);
-    try {
-      folder.prepare(name, split, bytes);
-      return name;
-    } catch (IOException failure) {
-      Warnings.SPOOL.warn("{} cannot use its spool: {}", source, failure.toString());
-      return null;
-    }
+    counts.noteSettled(
+        new ClientStats(saved, redated, 0, 0, 0, refused, unknown, 0, 0, 0, ignored, 0));
+    remove(entry);
   }
 }

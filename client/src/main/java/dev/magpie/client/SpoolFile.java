@@ -1,5 +1,6 @@
 package dev.magpie.client;
 
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import java.nio.ByteBuffer;
@@ -21,6 +22,11 @@ final class SpoolFile {
   SpoolFile(byte[] events, byte[] sent) {
     this.events = events;
     this.sent = sent;
+  }
+
+  /** For events that were never sent. */
+  static SpoolFile of(String source, Draft draft) {
+    return new SpoolFile(draft.toFrame(new BatchId(source, BatchId.SPOOLING, 0)), new byte[0]);
   }
 
   byte[] toBytes() {

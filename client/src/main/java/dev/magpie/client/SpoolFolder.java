@@ -2,67 +2,85 @@ package dev.magpie.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's folder in a spool, beside those of the other Java clients of its source. Belongs to
- * the spool's thread.
+ * One client's files in a spool. It has a folder and a {@link SpoolLock} for as long as it has
+ * files, and a file changes its state by one rename. Belongs to the spool's thread.
  *
- * <p>A client touches its folder each second, and takes the files out of any that stays untouched.
- * That guess may be wrong. A rename has one winner, so the loser only finds that its file is gone.
+ * <p>A {@link NoSuchFileException} means that something else has removed the file.
  */
 final class SpoolFolder {
-  /** For a file that is no part of another. */
-  static final String NO_SPLIT = "0";
+  static final String SPLIT = ".split";
 
-  private static final String SPLIT = ".split";
-  private static final Pattern TEMPORARY = Pattern.compile("(.+)\\.([0-9a-f]+)\\.tmp");
-  private static final long ABANDONED_MS = 5_000;
+  /** For a draft that is no part of another file. */
+  private static final String NO_SPLIT = "0";
+
   private static final long RECOUNT_MS = 10_000;
+  private static final long RETRY_MS = 250;
+  private static final int TRIES = 3;
 
-  /** The time of a folder whose client has closed. */
-  private static final FileTime CLOSED = FileTime.fromMillis(0);
+  private interface Step {
+    void run() throws IOException;
+  }
 
-  private record Seen(FileTime touched, long sinceMs) {}
+  /** The names of all the source's folders and locks begin with this. */
+  final Path stem;
 
-  private final Path shared;
-  private final Path own;
+  final Path spool;
+  private final String source;
   private final long limitBytes;
   private final boolean posix;
-  private Map<Path, Seen> siblings = Map.of();
-  private long ownBytes;
-  private long siblingBytes;
+  // The other folders that the next sync must cover.
+  private final Set<Path> changed = new HashSet<>();
+  // Those that could not be removed.
+  private final List<SpoolName> settled = new ArrayList<>();
+  private volatile @Nullable String cluster;
+  private @Nullable UserPrincipal user;
+  private @Nullable SpoolLock lock;
+  private Path own;
+  private boolean isChecked;
+  private boolean hasSyncedAFile;
+  private boolean hasSyncedAFolder;
+  private boolean wasDisturbed;
+  private long usedBytes;
   private long recountAtMs;
 
   /** Touches no file. */
   SpoolFolder(Path spool, String source, long limitBytes) {
-    shared = spool.toAbsolutePath().resolve("java-" + hashOf(source));
-    own = shared.resolve(MagpieClient.randomName());
+    this.spool = spool.toAbsolutePath();
+    this.source = source;
     this.limitBytes = limitBytes;
+    stem = this.spool.resolve("java-" + hashOf(source));
+    own = stem.resolveSibling(stem.getFileName() + ".none");
     posix = spool.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
@@ -75,102 +93,114 @@ final class SpoolFolder {
     }
   }
 
+  /** Safe from any thread. It must come before any batch is sent. */
+  void learnCluster(String id) {
+    cluster = id.substring(0, Math.min(id.length(), 64)).replaceAll("[^A-Za-z0-9_-]", "_");
+  }
+
+  /** As folders' names have it. Null until it is known. */
+  @Nullable String cluster() {
+    return cluster;
+  }
+
+  /** As the file system sees this process, once it has made a file there. */
+  UserPrincipal user() throws IOException {
+    return user != null
+        ? user
+        : spool
+            .getFileSystem()
+            .getUserPrincipalLookupService()
+            .lookupPrincipalByName(System.getProperty("user.name"));
+  }
+
+  /**
+   * Throws unless files can be locked, written and synced. It leaves nothing behind, since the next
+   * process may be another user's.
+   */
+  void check() throws IOException {
+    List<Path> missing = new ArrayList<>();
+    for (Path folder = spool; folder != null && Files.notExists(folder); ) {
+      missing.add(folder);
+      folder = folder.getParent();
+    }
+    try {
+      Files.delete(draft("trial." + NO_SPLIT + ".tmp", new byte[1]));
+      sync();
+      isChecked = true;
+    } finally {
+      tidy();
+      missing.forEach(folder -> folder.toFile().delete());
+    }
+  }
+
+  /**
+   * The caller syncs the folder. If it throws there is no file.
+   *
+   * @param isWanted is asked once the bytes are synced
+   * @return null if the file was not wanted
+   */
+  @Nullable SpoolName write(
+      int events, byte[] bytes, SpoolName.@Nullable Sent sent, BooleanSupplier isWanted)
+      throws IOException {
+    if (!isChecked) {
+      check();
+    }
+    SpoolName name = SpoolName.fresh(events, bytes.length).as(sent);
+    checkRoom(name);
+    Path draft = draft(draftName(name, NO_SPLIT), bytes);
+    try {
+      if (isWanted.getAsBoolean()) {
+        move(draft, pathOf(name));
+        usedBytes += name.diskBytes();
+        return name;
+      }
+    } catch (IOException failure) {
+      discard(draft);
+      throw failure;
+    }
+    discard(draft);
+    return null;
+  }
+
   /** Throws unless the spool's limit has room for the file. */
   void checkRoom(SpoolName name) throws IOException {
     if (EventLoop.nowMs() >= recountAtMs) {
       long bytes = 0;
-      for (Path sibling : list(shared)) {
-        bytes += sibling.equals(own) ? 0 : bytesIn(sibling);
+      for (Path entry : list(spool)) {
+        bytes += nameOf(entry).startsWith(nameOf(stem) + ".") ? bytesIn(entry) : 0;
       }
-      siblingBytes = bytes;
-      // Files may have been taken or deleted by others.
-      ownBytes = bytesIn(own);
+      usedBytes = bytes;
       recountAtMs = EventLoop.nowMs() + RECOUNT_MS;
     }
-    if (ownBytes + siblingBytes + name.diskBytes() > limitBytes) {
+    if (usedBytes + name.diskBytes() > limitBytes) {
       throw new IOException("the spool has reached its limit of " + limitBytes + " bytes");
     }
   }
 
   private static long bytesIn(Path folder) throws IOException {
-    long bytes = 0;
-    for (Path file : list(folder)) {
-      SpoolName name = nameOf(file);
-      bytes += name == null ? 0 : name.diskBytes();
+    try {
+      return filesIn(folder).stream().mapToLong(SpoolName::diskBytes).sum();
+    } catch (AccessDeniedException anotherUsers) {
+      return 0;
     }
-    return bytes;
   }
 
-  /** Writes and syncs a file that is not sent before it is published, or its split has begun. */
-  void prepare(SpoolName name, String split, byte[] bytes) throws IOException {
-    create();
-    try (FileChannel file = FileChannel.open(temporary(name, split), CREATE_NEW, WRITE)) {
+  /** Gives a synced file. */
+  private Path draft(String name, byte[] bytes) throws IOException {
+    make(null);
+    Path path = own.resolve(name);
+    try (FileChannel file =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
         file.write(rest);
       }
-      file.force(false);
+      file.force(true);
     } catch (IOException failure) {
-      Files.deleteIfExists(temporary(name, split));
+      discard(path);
       throw failure;
     }
-  }
-
-  void publish(SpoolName name, String split) throws IOException {
-    Files.move(temporary(name, split), pathOf(name), ATOMIC_MOVE);
-    ownBytes += name.diskBytes();
-  }
-
-  /**
-   * In one step, the file ceases to count, and those that were prepared for this split begin to.
-   */
-  void beginSplit(SpoolName name, String split) throws IOException {
-    sync();
-    Files.move(pathOf(name), own.resolve(split + SPLIT), ATOMIC_MOVE);
-    ownBytes -= name.diskBytes();
-    sync();
-  }
-
-  /** Once all its parts are published. */
-  void endSplit(String split) throws IOException {
-    sync();
-    Files.delete(own.resolve(split + SPLIT));
-  }
-
-  private void create() throws IOException {
-    if (Files.isDirectory(own)) {
-      return;
-    }
-    if (posix) {
-      Files.createDirectories(
-          own, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    } else {
-      Files.createDirectories(own);
-    }
-    sync(shared);
-    sync(shared.resolve(".."));
-  }
-
-  /** Makes all renames and deletions so far durable. */
-  void sync() throws IOException {
-    sync(own);
-  }
-
-  private void sync(Path folder) throws IOException {
-    // Windows cannot open a folder.
-    if (posix) {
-      try (FileChannel channel = FileChannel.open(folder)) {
-        channel.force(true);
-      }
-    }
-  }
-
-  void rename(SpoolName from, SpoolName to) throws IOException {
-    Files.move(pathOf(from), pathOf(to), ATOMIC_MOVE);
-  }
-
-  void delete(SpoolName name) throws IOException {
-    Files.delete(pathOf(name));
-    ownBytes -= name.diskBytes();
+    hasSyncedAFile = true;
+    return path;
   }
 
   /** Null if it is damaged. */
@@ -180,117 +210,303 @@ final class SpoolFolder {
     }
   }
 
-  /** To be called each second. Tells of each file that it has taken from another client. */
-  void watch(Consumer<SpoolName> adopted) throws IOException {
-    if (Files.isDirectory(own)) {
-      touch(own);
+  /** The caller syncs the folder. If it throws, the file has its old name. */
+  SpoolName rename(SpoolName name, SpoolName.Sent sent) throws IOException {
+    noteCluster();
+    move(pathOf(name), pathOf(name.as(sent)));
+    return name.as(sent);
+  }
+
+  /**
+   * For a batch that no try can have saved. It returns once that is durable, however long the disk
+   * fails.
+   */
+  SpoolName makeNew(SpoolName name) throws IOException {
+    persist(() -> move(pathOf(name), pathOf(name.as(null))));
+    persist(this::sync);
+    return name.as(null);
+  }
+
+  /** If that fails, {@link #tidy} tries again. A file that stays only goes again under its name. */
+  void remove(SpoolName name) {
+    if (discard(pathOf(name))) {
+      usedBytes -= name.diskBytes();
+    } else {
+      settled.add(name);
     }
-    long nowMs = EventLoop.nowMs();
-    Map<Path, Seen> seen = new HashMap<>();
-    IOException trouble = null;
-    for (Path sibling : list(shared)) {
+  }
+
+  /**
+   * Puts the events that a final answer left over in the place of their batch, and returns as
+   * {@link #makeNew} does. A part that cannot be written has null, and memory must keep it.
+   *
+   * <p>Renaming the file to {@code SPLIT.split} decides for all parts, and whoever adopts that
+   * finishes the job.
+   */
+  List<@Nullable SpoolName> settle(SpoolName name, List<Draft> parts) throws IOException {
+    List<@Nullable SpoolName> names = new ArrayList<>();
+    if (parts.isEmpty()) {
+      remove(name);
+      return names;
+    }
+    if (parts.get(0).events.size() == name.events()) {
+      names.add(makeNew(name));
+      return names;
+    }
+    String split = MagpieClient.randomName();
+    parts.forEach(part -> names.add(writePart(part, split)));
+    List<SpoolName> written = names.stream().flatMap(Stream::ofNullable).toList();
+    try {
+      persist(this::sync);
+      persist(() -> move(pathOf(name), own.resolve(split + SPLIT)));
+    } catch (NoSuchFileException gone) {
+      written.forEach(part -> discard(own.resolve(draftName(part, split))));
+      throw gone;
+    }
+    persist(this::sync);
+    for (SpoolName part : written) {
       try {
-        if (!sibling.equals(own) && Files.isDirectory(sibling)) {
-          FileTime touched = Files.getLastModifiedTime(sibling);
-          Seen last = siblings.get(sibling);
-          last = last != null && last.touched.equals(touched) ? last : new Seen(touched, nowMs);
-          seen.put(sibling, last);
-          if (touched.equals(CLOSED) || nowMs - last.sinceMs >= ABANDONED_MS) {
-            adopt(sibling, adopted);
+        persist(() -> move(own.resolve(draftName(part, split)), pathOf(part)));
+      } catch (NoSuchFileException gone) {
+        // That shows when it is to be sent.
+      }
+    }
+    persist(this::sync);
+    persist(() -> Files.deleteIfExists(own.resolve(split + SPLIT)));
+    recountAtMs = 0;
+    return names;
+  }
+
+  /** It may exceed the spool's limit. */
+  private @Nullable SpoolName writePart(Draft part, String split) {
+    byte[] bytes = SpoolFile.of(source, part).toBytes();
+    SpoolName name = SpoolName.fresh(part.events.size(), bytes.length);
+    try {
+      persist(() -> draft(draftName(name, split), bytes), TRIES);
+      return name;
+    } catch (IOException warnedOf) {
+      return null;
+    }
+  }
+
+  private void persist(Step step) throws IOException {
+    persist(step, Long.MAX_VALUE);
+  }
+
+  /** To the rest of the client, a disk that fails here is one that is slow. */
+  private void persist(Step step, long tries) throws IOException {
+    for (long count = 1; ; count++) {
+      try {
+        step.run();
+        return;
+      } catch (IOException failure) {
+        Warnings.SPOOL.warn("{} cannot use its spool: {}", source, failure.toString());
+        if (failure instanceof NoSuchFileException || count >= tries) {
+          throw failure;
+        }
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
+    }
+  }
+
+  /** Makes all renames and deletions so far durable. */
+  void sync() throws IOException {
+    noteCluster();
+    sync(own);
+    for (Path folder : List.copyOf(changed)) {
+      try {
+        sync(folder);
+      } catch (NoSuchFileException removed) {
+        // The spool's own sync covers that.
+      }
+      changed.remove(folder);
+    }
+  }
+
+  /**
+   * Windows cannot open a folder, and some file systems have no such call. Java gives no error's
+   * number, so those are known by syncing files and never a folder.
+   */
+  void sync(Path folder) throws IOException {
+    if (posix) {
+      try (FileChannel channel = FileChannel.open(folder)) {
+        try {
+          channel.force(true);
+          hasSyncedAFolder = true;
+        } catch (IOException failure) {
+          if (hasSyncedAFolder || !hasSyncedAFile) {
+            throw failure;
+          }
+          if (!isChecked) {
+            Warnings.SPOOL.warn("{} cannot sync the folders of its spool: {}", source, failure);
           }
         }
-      } catch (NoSuchFileException anotherWasQuicker) {
-        seen.remove(sibling);
-      } catch (IOException failure) {
-        // One bad folder must not hide the others.
-        trouble = failure;
       }
-    }
-    siblings = seen;
-    if (trouble != null) {
-      throw trouble;
     }
   }
 
-  private void adopt(Path sibling, Consumer<SpoolName> adopted) throws IOException {
-    recountAtMs = 0;
-    // To rename the whole folder needs no room on the disk.
-    boolean whole = !Files.isDirectory(own);
+  boolean exists() {
+    return lock != null;
+  }
 
-    if (whole) {
-      touch(sibling);
-      Files.move(sibling, own, ATOMIC_MOVE);
+  /** Whether no other process can have taken a file, so that one which is gone was deleted. */
+  boolean isUndisturbed() {
+    return !wasDisturbed && lock != null && Files.exists(lock.path);
+  }
+
+  /** Unless it exists. To make it out of another folder takes no room on the disk. */
+  void make(@Nullable Path outOf) throws IOException {
+    if (lock != null && Files.notExists(own)) {
+      wasDisturbed = !isUndisturbed();
+      release();
     }
-    List<Path> files = list(whole ? own : sibling);
-    for (Path file : files) {
-      Matcher part = TEMPORARY.matcher(String.valueOf(file.getFileName()));
-      boolean isPart = part.matches();
-      SpoolName name = isPart ? SpoolName.parse(part.group(1)) : nameOf(file);
+    if (lock == null) {
+      lock = newLock();
+      own = pathFor(lock);
+      changed.add(spool);
       try {
-        if (isPart && !Files.exists(file.resolveSibling(part.group(2) + SPLIT))) {
-          Files.delete(file);
-        } else if (name != null) {
-          // A file that is in its place stays there.
-          Files.move(file, pathOf(name), ATOMIC_MOVE);
-          adopted.accept(name);
+        user = Files.getOwner(lock.path);
+        if (outOf == null) {
+          Files.createDirectory(own, forThisUser());
+        } else {
+          move(outOf, own);
         }
-      } catch (NoSuchFileException anotherWasQuicker) {
-        // It will send the file.
+      } catch (IOException failure) {
+        release();
+        throw failure;
       }
     }
-    sync();
-    for (Path file : files) {
-      if (file.toString().endsWith(SPLIT)) {
-        Files.deleteIfExists(file);
+    noteCluster();
+  }
+
+  private SpoolLock newLock() throws IOException {
+    for (int count = 0; count <= TRIES; count++) {
+      try {
+        Files.createDirectories(spool, forThisUser());
+        // Nobody would find files in a folder that cannot be listed.
+        list(spool);
+        SpoolLock made = SpoolLock.tryToMake(stem);
+        if (made != null) {
+          return made;
+        }
+      } catch (NoSuchFileException anotherHasRemovedTheSpool) {
+        // It was empty.
       }
     }
-    deleteIfEmpty(sibling);
+    throw new IOException("no file in " + spool + " can be locked");
   }
 
-  /** Leaves the files to the next client, which need not wait to see if this one is alive. */
-  void close() throws IOException {
-    if (Files.isDirectory(own) && !deleteIfEmpty(own)) {
-      sync();
-      Files.setLastModifiedTime(own, CLOSED);
+  private FileAttribute<?>[] forThisUser() {
+    var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    return posix ? new FileAttribute<?>[] {mode} : new FileAttribute<?>[0];
+  }
+
+  private Path pathFor(SpoolLock held) {
+    String id = cluster;
+    return spool.resolve(id == null ? held.owner : held.owner + "@" + id);
+  }
+
+  /** It comes before any file says that it was sent. */
+  private void noteCluster() throws IOException {
+    Path path = lock == null ? own : pathFor(lock);
+    if (!path.equals(own)) {
+      changed.add(spool);
+      if (!Files.notExists(own)) {
+        move(own, path);
+      }
+      own = path;
     }
   }
 
-  private static boolean deleteIfEmpty(Path folder) throws IOException {
+  /** Moves it here from another process's folder. */
+  SpoolName take(SpoolName name) throws IOException {
+    make(null);
+    changed.addAll(List.of(requireNonNull(name.leftIn()), spool));
+    move(pathOf(name), pathOf(name.in(null)));
+    return name.in(null);
+  }
+
+  List<SpoolName> files() throws IOException {
+    return filesIn(own);
+  }
+
+  /** Gives the folder up if it is empty. */
+  void tidy() throws IOException {
+    if (lock != null) {
+      settled.removeIf(name -> discard(pathOf(name)));
+      noteCluster();
+      if (deleteIfEmpty(own)) {
+        release();
+      }
+    }
+  }
+
+  /** Leaves what is there to the next client. */
+  void release() throws IOException {
+    SpoolLock held = lock;
+    lock = null;
+    if (held != null) {
+      held.release();
+    }
+  }
+
+  /** False unless it has deleted the folder. */
+  static boolean deleteIfEmpty(Path folder) throws IOException {
     try {
-      Files.deleteIfExists(folder);
-      return true;
+      return Files.deleteIfExists(folder);
     } catch (DirectoryNotEmptyException hasFiles) {
       return false;
     }
   }
 
-  private static void touch(Path folder) throws IOException {
-    Files.setLastModifiedTime(folder, FileTime.fromMillis(System.currentTimeMillis()));
+  /** Returns whether it is gone. */
+  private static boolean discard(Path file) {
+    try {
+      Files.deleteIfExists(file);
+      return true;
+    } catch (IOException failure) {
+      return false;
+    }
   }
 
-  /** Empty if there is no such folder. */
-  private static List<Path> list(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      return List.of();
+  /** A rename that reports an error may have happened. */
+  private static void move(Path from, Path to) throws IOException {
+    try {
+      Files.move(from, to, ATOMIC_MOVE);
+    } catch (IOException failure) {
+      if (!Files.exists(to)) {
+        throw failure;
+      }
     }
+  }
+
+  /** Empty if there is no such folder. One that cannot be read does not pass for that. */
+  static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries.toList();
-    } catch (NoSuchFileException justGone) {
+      return entries.sorted().toList();
+    } catch (NoSuchFileException | NotDirectoryException none) {
       return List.of();
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
   }
 
-  private static @Nullable SpoolName nameOf(Path file) {
-    return SpoolName.parse(String.valueOf(file.getFileName()));
+  static List<SpoolName> filesIn(Path folder) throws IOException {
+    return list(folder).stream()
+        .flatMap(file -> Stream.ofNullable(SpoolName.parse(nameOf(file))))
+        .toList();
+  }
+
+  static String nameOf(Path path) {
+    return String.valueOf(path.getFileName());
   }
 
   private Path pathOf(SpoolName name) {
-    return own.resolve(name.text());
+    Path leftIn = name.leftIn();
+    return (leftIn == null ? own : leftIn).resolve(name.text());
   }
 
-  private Path temporary(SpoolName name, String split) {
-    return own.resolve(name.text() + "." + split + ".tmp");
+  private static String draftName(SpoolName name, String split) {
+    return name.text() + "." + split + ".tmp";
   }
 }

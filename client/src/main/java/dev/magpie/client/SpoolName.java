@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
-import java.util.Comparator;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param key the time and the random digits
+ * @param leftIn another client's folder, while it is still there
  */
-record SpoolName(String key, int events, int bytes, @Nullable Sent sent) {
+record SpoolName(String key, int events, int bytes, @Nullable Sent sent, @Nullable Path leftIn) {
   /**
    * @param form in which the file's events are sent, or {@link #AS_STORED}
    */
@@ -31,10 +32,6 @@ record SpoolName(String key, int events, int bytes, @Nullable Sent sent) {
 
   static final int IN_ROWS = 3;
 
-  /** Those that were sent come first, since the cluster remembers them only for a day. */
-  static final Comparator<SpoolName> IN_ORDER_OF_SENDING =
-      Comparator.comparing((SpoolName name) -> name.sent == null).thenComparing(SpoolName::key);
-
   private static final Pattern PATTERN =
       Pattern.compile(
           "(\\d{13}-[0-9a-f]{16})-([1-9]\\d{0,4})-([1-9]\\d{0,6})"
@@ -43,7 +40,7 @@ record SpoolName(String key, int events, int bytes, @Nullable Sent sent) {
   static SpoolName fresh(int events, int bytes) {
     long nowMs = Math.max(0, System.currentTimeMillis());
     String key = String.format(Locale.ROOT, "%013d-%s", nowMs, MagpieClient.randomName());
-    return new SpoolName(key, events, bytes, null);
+    return new SpoolName(key, events, bytes, null, null);
   }
 
   /** For a cluster that takes this form at most. */
@@ -70,13 +67,18 @@ record SpoolName(String key, int events, int bytes, @Nullable Sent sent) {
             requireNonNull(parts.group(1)),
             Integer.parseInt(parts.group(2)),
             Integer.parseInt(parts.group(3)),
-            sent);
+            sent,
+            null);
     return name.text().equals(text) ? name : null;
   }
 
   /** With null, the name under which its events are new. */
   SpoolName as(@Nullable Sent batch) {
-    return new SpoolName(key, events, bytes, batch);
+    return new SpoolName(key, events, bytes, batch, leftIn);
+  }
+
+  SpoolName in(@Nullable Path folder) {
+    return new SpoolName(key, events, bytes, sent, folder);
   }
 
   /** What the file takes of a disk with blocks of 4 KiB. */

@@ -1,6 +1,7 @@
 package dev.magpie.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.client.Host.Link;
 import dev.magpie.protocol.Batch;
@@ -24,7 +25,7 @@ final class Spooler {
   /** While a live batch waits longer than this, the backlog waits too. */
   private static final long WELL_MS = 1_000;
 
-  /** A closing client waits this long for receipts before it relies on its files. */
+  /** A closing client waits this long for the next receipt before it relies on its files. */
   private static final long CLOSING_MS = 2_000;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -38,7 +39,9 @@ final class Spooler {
   private final List<SentBatch> named = new ArrayList<>(MAX_NAMED_IN_FLIGHT);
   private @Nullable CompletableFuture<?> naming;
   private long namedByMs = NEVER;
-  private long closedByMs = NEVER;
+  private long closingSinceMs = NEVER;
+  private long answeredAtMs = Long.MIN_VALUE;
+  private boolean hadLink;
   private boolean stopped;
 
   Spooler(
@@ -53,9 +56,11 @@ final class Spooler {
     this.outbox = outbox;
     this.sequences = sequences;
     backlog = new BacklogSender(spool, settings, host, random);
+    spool.noteFlowsUntil(host.nowMs() + WELL_MS);
   }
 
   void learn(Reply.Greeting greeting) {
+    spool.learnCluster(greeting.clusterId());
     backlog.learnCluster(greeting.clusterId());
     if (greeting.form() >= Batch.CODED_FORM) {
       sequences.closeGapsPromptly();
@@ -70,7 +75,7 @@ final class Spooler {
 
   /** Whether another batch may be numbered. */
   boolean hasRoom() {
-    return awaitingName() == null && named.size() < MAX_NAMED_IN_FLIGHT;
+    return awaitingName() == null && named.size() < MAX_NAMED_IN_FLIGHT && outbox.hasRoomToTake();
   }
 
   /** For a batch that has just been numbered. False if it must wait for {@link #takeNamed}. */
@@ -86,7 +91,7 @@ final class Spooler {
 
   /**
    * The batch that may now be sent, if any. If the disk has failed it, it is left to its file, and
-   * so are the others that have one.
+   * so are the others that have one. Those that have none yet do without.
    */
   @Nullable SentBatch takeNamed(long nowMs, Runnable whenLeft) {
     SentBatch batch = awaitingName();
@@ -94,26 +99,33 @@ final class Spooler {
       return null;
     }
     boolean isNamed = naming != null && naming.isDone() && !naming.isCompletedExceptionally();
-    if (isNamed) {
+    if (!isNamed) {
+      requireNonNull(batch.copy).doWithout();
+      outbox.doWithoutUnwritten();
+    }
+    boolean mayGo = isNamed || !DiskCopy.exists(batch.copy);
+    if (mayGo) {
       spool.noteSent(batch);
       named.add(batch);
       batch.awaitsName = false;
     } else {
-      sequences.leaveToFile(batch, requireNonNull(batch.copy));
+      sequences.leaveToFile(batch);
+      spool.unname(batch.id().sequence());
       whenLeft.run();
       outbox.evict(copy -> true);
     }
     naming = null;
     namedByMs = NEVER;
-    return isNamed ? batch : null;
+    return mayGo ? batch : null;
   }
 
-  void settle(SentBatch batch, Outcome outcome) {
+  void settle(SentBatch batch, Outcome outcome, long nowMs) {
+    answeredAtMs = batch.size() > 0 ? nowMs : answeredAtMs;
     spool.noteAnswered(batch);
     List<Draft> parts = sequences.settle(batch, outcome);
     named.remove(batch);
     if (batch.copy != null) {
-      spool.settle(batch.copy, parts);
+      spool.settle(batch.id().sequence(), batch.copy, parts);
     }
     if (outcome instanceof Outcome.Saved saved
         && batch.size() > 0
@@ -123,19 +135,59 @@ final class Spooler {
     }
   }
 
+  /** No batch may call this number settled, or a higher one. */
+  long firstUnsettled() {
+    return spool.firstNumberOnDisk();
+  }
+
+  /** Whether no retry can come, from this client or the next. */
+  boolean mayLeave() {
+    return !outbox.hasPending() && spool.firstNumberOnDisk() == Long.MAX_VALUE;
+  }
+
+  /** A flush waits for the events from this position on, unless the disk keeps them from going. */
+  long firstInBacklog() {
+    return spool.isStuck() || backlog.lacksDisk() ? Long.MAX_VALUE : spool.counts.firstInBacklog();
+  }
+
   /** Whether a client that is closing need not wait for receipts any longer. */
   boolean isDoneClosing(long nowMs) {
-    if (closedByMs == NEVER && outbox.isClosed()) {
-      closedByMs = nowMs + CLOSING_MS;
+    if (closingSinceMs == NEVER && outbox.isClosed()) {
+      closingSinceMs = nowMs;
+      backlog.hurry();
     }
-    return nowMs >= closedByMs && outbox.hasPending() && outbox.stats(0, 0).pending() == 0;
+    return nowMs >= givesUpAtMs() && outbox.hasPending() && outbox.stats(0, 0).pending() == 0;
+  }
+
+  private long givesUpAtMs() {
+    return closingSinceMs == NEVER ? NEVER : Math.max(closingSinceMs, answeredAtMs) + CLOSING_MS;
+  }
+
+  /**
+   * Until when a client that is closing stays for the backlog. Its own files get time while
+   * receipts come, and those of others a short turn.
+   */
+  long staysUntilMs() {
+    if (closingSinceMs == NEVER || backlog.failedAtMs() >= closingSinceMs) {
+      return Long.MIN_VALUE;
+    }
+    if (firstInBacklog() != Long.MAX_VALUE) {
+      return Math.max(givesUpAtMs(), backlog.dueAtMs() + CLOSING_MS);
+    }
+    boolean hasWork = spool.mayAdoptMore() || spool.counts.hasBacklog();
+    return hasWork ? closingSinceMs + CLOSING_MS : Long.MIN_VALUE;
   }
 
   /** Lets the backlog go on if the live session is well. Returns when to call again. */
   long advance(@Nullable Link live, long nowMs) {
-    boolean isWell = sequences.waitedMs(nowMs) < WELL_MS && !spool.counts.hasCopies();
+    long waitedMs = sequences.waitedMs(nowMs);
+    hadLink |= live != null;
+    if (hadLink) {
+      spool.noteFlowsUntil(live == null ? nowMs : nowMs + WELL_MS - waitedMs);
+    }
+    boolean isWell = waitedMs < WELL_MS && !spool.counts.hasCopies();
     long dueMs = backlog.advance(live == null ? null : live.url(), isWell, nowMs);
-    return Math.min(Math.min(dueMs, namedByMs), nowMs < closedByMs ? closedByMs : NEVER);
+    return Math.min(Math.min(dueMs, namedByMs), nowMs < givesUpAtMs() ? givesUpAtMs() : NEVER);
   }
 
   void restart() {
@@ -150,12 +202,16 @@ final class Spooler {
     backlog.stop();
     SentBatch unsent = awaitingName();
     if (unsent != null) {
-      sequences.leaveToFile(unsent, requireNonNull(unsent.copy));
+      sequences.leaveToFile(unsent);
     }
     for (SentBatch batch : sequences.unsettled()) {
       settings.tell(batch, BacklogSender.LEFT_ON_DISK);
     }
-    spool.close(closeAccounts);
+    CompletableFuture<?> closed = spool.close();
+    // A disk that hangs holds up no client that has nothing left to write.
+    var unused =
+        (outbox.hasPending() ? closed : closed.orTimeout(CLOSING_MS, MILLISECONDS))
+            .whenComplete((done, failure) -> closeAccounts.run());
     stopped = true;
   }
 }

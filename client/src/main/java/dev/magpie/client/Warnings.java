@@ -14,6 +14,7 @@ final class Warnings {
   static final Warnings DELAYED = new Warnings();
   static final Warnings OTHER_CLUSTER = new Warnings();
   static final Warnings SPOOL = new Warnings();
+  static final Warnings LEFTOVERS = new Warnings();
   static final Warnings CALLBACK = new Warnings();
   static final Warnings RESTARTED = new Warnings();
 
@@ -29,8 +30,10 @@ final class Warnings {
 
   /**
    * Never throws, since it is called while the heap is full, and the logger is the application's.
+   *
+   * @return whether it was this warning's turn
    */
-  void warn(String format, Object subject, Object detail) {
+  boolean warn(String format, Object subject, Object detail) {
     long now = System.nanoTime();
     long until = quietUntilNanos.get();
     if (now - until >= 0 && quietUntilNanos.compareAndSet(until, now + GAP_NANOS)) {
@@ -39,6 +42,8 @@ final class Warnings {
       } catch (Throwable unlogged) {
         // The counts still tell.
       }
+      return true;
     }
+    return false;
   }
 }

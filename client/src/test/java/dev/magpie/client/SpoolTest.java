@@ -41,19 +41,16 @@ class SpoolTest {
     final SpoolCounts counts = new SpoolCounts();
     final Outbox outbox = new Outbox(2, counts);
     final SpoolFolder folder = new SpoolFolder(spool, "api", 1 << 20);
-    final SpoolBacklog backlog = new SpoolBacklog("api", folder, counts);
+    final SpoolBacklog backlog = new SpoolBacklog("api", folder, outbox, counts);
 
     SpoolName write(Draft draft) throws IOException {
-      byte[] bytes = backlog.fileOf(draft).toBytes();
-      SpoolName name = SpoolName.fresh(draft.events.size(), bytes.length);
-      folder.prepare(name, SpoolFolder.NO_SPLIT, bytes);
-      folder.publish(name, SpoolFolder.NO_SPLIT);
-      return name;
+      byte[] bytes = SpoolFile.of("api", draft).toBytes();
+      return requireNonNull(folder.write(draft.events.size(), bytes, null, () -> true));
     }
 
     /** Saves all that it can take over. */
     List<Event> drain() throws IOException {
-      folder.watch(backlog::adopt);
+      new SpoolLeftovers("api", folder, backlog::adopt).adopt();
       List<Event> events = new ArrayList<>();
       for (SpoolBacklog.Next next; (next = backlog.next(5, Batch.CODED_FORM)) != null; ) {
         events.addAll(Batch.parse(next.frame()).events());
@@ -75,8 +72,9 @@ class SpoolTest {
       SpoolName name = client.write(draft);
       byte[] frame =
           encoding.encode(draft.events, LIVE, 3, 99, 1234, 8, encoding.listFor(draft.events));
-      SpoolName sent = name.as(new SpoolName.Sent(LIVE.session(), 7, 99, SpoolName.formFor(form)));
-      client.folder.rename(name, sent);
+      SpoolName sent =
+          client.folder.rename(
+              name, new SpoolName.Sent(LIVE.session(), 7, 99, SpoolName.formFor(form)));
       client.backlog.adopt(requireNonNull(SpoolName.parse(sent.text())));
 
       Batch retry = Batch.parse(requireNonNull(client.backlog.next(5, Batch.CODED_FORM)).frame());
@@ -92,20 +90,21 @@ class SpoolTest {
   void aKillAtAnyStepOfASplitLeavesEachEventOnce(int steps) throws IOException {
     List<Event> events = events(1, 10);
     Client killed = new Client();
-    SpoolName whole = killed.write(draftOf(events));
-    List<SpoolName> parts = new ArrayList<>();
+    killed.write(draftOf(events));
+    Path whole = files().get(0);
+    List<String> parts = new ArrayList<>();
     for (List<Event> half : List.of(events.subList(0, 4), events.subList(4, 10))) {
-      byte[] bytes = killed.backlog.fileOf(draftOf(half)).toBytes();
-      parts.add(SpoolName.fresh(half.size(), bytes.length));
-      killed.folder.prepare(parts.get(parts.size() - 1), "abc", bytes);
+      byte[] bytes = SpoolFile.of("api", draftOf(half)).toBytes();
+      parts.add(SpoolName.fresh(half.size(), bytes.length).text());
+      Files.write(whole.resolveSibling(parts.get(parts.size() - 1) + ".abc.tmp"), bytes);
     }
     if (steps > 0) {
-      killed.folder.beginSplit(whole, "abc");
+      Files.move(whole, whole.resolveSibling("abc.split"));
     }
-    for (SpoolName part : parts.subList(0, Math.max(0, steps - 1))) {
-      killed.folder.publish(part, "abc");
+    for (String part : parts.subList(0, Math.max(0, steps - 1))) {
+      Files.move(whole.resolveSibling(part + ".abc.tmp"), whole.resolveSibling(part));
     }
-    killed.folder.close();
+    killed.folder.release();
 
     assertThat(new Client().drain()).containsExactlyInAnyOrderElementsOf(events);
     assertThat(files()).isEmpty();
@@ -126,12 +125,14 @@ class SpoolTest {
   }
 
   @Test
-  void aClientThatIsTakenForDeadSendsNothingThatAnotherHasTaken() throws IOException {
+  void aClientKeepsItsFilesUnlessItsLockIsDeletedAndThenSendsNoneOfThem() throws IOException {
     List<Event> events = events(3, 10);
     Client paused = new Client();
     paused.backlog.adopt(paused.write(draftOf(events)));
+    Path folder = requireNonNull(files().get(0).getParent());
+    Files.setLastModifiedTime(folder, FileTime.fromMillis(0));
     assertThat(new Client().drain()).isEmpty();
-    Files.setLastModifiedTime(requireNonNull(files().get(0).getParent()), FileTime.fromMillis(0));
+    Files.delete(Path.of(folder + SpoolLock.SUFFIX));
 
     assertThat(new Client().drain()).isEqualTo(events);
 
@@ -156,7 +157,12 @@ class SpoolTest {
     Spool thread = new Spool(SETTINGS, client.folder, client.outbox, client.counts);
     CountDownLatch written = new CountDownLatch(1);
     client.outbox.add(0, 0, "merchant", "eu", 1, false);
-    thread.start(written::countDown);
+    thread.start(
+        () -> {
+          if (client.counts.hasCopies()) {
+            written.countDown();
+          }
+        });
     written.await();
     Encoding encoding = new Encoding();
     encoding.learnForm(Batch.CODED_FORM);
@@ -167,18 +173,16 @@ class SpoolTest {
     if (renamedInTime) {
       thread.name(batch).get();
     }
-    client.outbox.leaveToFile(requireNonNull(batch.copy), batch.frame.length);
+    client.outbox.leaveToFile(batch);
     if (!renamedInTime) {
-      assertThatThrownBy(thread.name(batch)::get).hasCauseInstanceOf(IOException.class);
+      thread.name(batch).get();
     }
 
     SpoolBacklog.Next next = requireNonNull(thread.nextOfBacklog(5, Batch.CODED_FORM).get());
     assertThat(next.batch().id().session()).isNotEqualTo(LIVE.session());
     assertThat(client.outbox.stats(0, 0))
         .isEqualTo(new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1));
-    CountDownLatch closed = new CountDownLatch(1);
-    thread.close(closed::countDown);
-    closed.await();
+    thread.close().get();
   }
 
   @Test
@@ -191,7 +195,7 @@ class SpoolTest {
     outbox.add(0, 0, "spooled", "eu", 1, false);
     thread.start(
         () -> {
-          if (Thread.currentThread().getName().equals("magpie-spool")) {
+          if (Thread.currentThread().getName().equals("magpie-spool") && counts.hasCopies()) {
             written.countDown();
             mended.join();
           }
@@ -211,8 +215,14 @@ class SpoolTest {
     assertThat(List.of(sender.stats().saved(), sender.stats().spooled())).containsOnly(1L);
     sender.stop();
     mended.complete(null);
-    sender.whenStopped().get();
-    assertThat(new Client().drain()).containsExactly(new Event(0, "spooled", "eu", 1));
+    Client next = new Client();
+    next.folder.learnCluster("ours");
+    List<Event> left = next.drain();
+    // Until the spool's thread has ended the lock.
+    for (; left.isEmpty(); left = next.drain()) {
+      Thread.sleep(10);
+    }
+    assertThat(left).containsExactly(new Event(0, "spooled", "eu", 1));
   }
 
   private static List<Event> events(long seed, int count) {
@@ -240,7 +250,9 @@ class SpoolTest {
 
   private List<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(spool)) {
-      return all.filter(Files::isRegularFile).toList();
+      return all.filter(
+              file -> Files.isRegularFile(file) && !file.toString().endsWith(SpoolLock.SUFFIX))
+          .toList();
     }
   }
 }

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,14 +132,13 @@ class SpoolRulesIT {
   void anOutageThatOverflowsTheBufferLosesNothingAndAffirmsNothingFalse(Language language)
       throws Exception {
     ClientProcess client = start(language, 1000, 1 << 20, spool);
-    // Two steps fit the buffer's free half, so none is dropped if the disk's thread is slow.
-    while (recorded.size() < 1680) {
-      record(client, 240);
+    while (recorded.size() < 2000) {
+      record(client, 400);
       eventually(() -> assertThat(client.spooled()).isEqualTo(recorded.size()));
     }
 
     serve(node::save);
-    awaitDrained(client, Counts.onlySaved(1680));
+    awaitDrained(client, Counts.onlySaved(2000));
 
     assertSavedOnce();
     List<Batch> live = node.received.stream().filter(b -> !b.retryInfo().comesFromSpool()).toList();
@@ -288,14 +286,12 @@ class SpoolRulesIT {
     return node.received.stream().filter(batch -> batch.size() > 0).toList();
   }
 
-  private boolean isOnDisk(BatchId id) throws IOException {
+  private boolean isOnDisk(BatchId id) {
     String name = id.session().substring(BatchId.SPOOLING.length()) + "." + id.sequence() + ".";
     return files().stream().anyMatch(file -> file.toString().contains(name));
   }
 
-  private List<Path> files() throws IOException {
-    try (Stream<Path> all = Files.walk(spool)) {
-      return all.filter(Files::isRegularFile).toList();
-    }
+  private List<Path> files() {
+    return SpoolFiles.in(spool);
   }
 }
