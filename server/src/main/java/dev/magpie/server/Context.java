@@ -62,6 +62,11 @@ public record Context(
   public static final String VIEW_BLOCKS_LOG = "view-blocks";
   public static final String VIEW_HISTORY_LOG = "view-history";
 
+  /** And this one beside each of those, once a view has been declared. */
+  public static String declaredLogOf(String log) {
+    return log + "-declared";
+  }
+
   /** And this one for each log of summaries, only if one was too large for an entry. */
   public static String chunksLogOf(String log) {
     return log + "-chunks";
@@ -83,7 +88,13 @@ public record Context(
           VIEW_HISTORY_LOG,
           chunksLogOf(VIEWS_LOG),
           chunksLogOf(VIEW_BLOCKS_LOG),
-          chunksLogOf(VIEW_HISTORY_LOG));
+          chunksLogOf(VIEW_HISTORY_LOG),
+          declaredLogOf(VIEWS_LOG),
+          declaredLogOf(VIEW_BLOCKS_LOG),
+          declaredLogOf(VIEW_HISTORY_LOG),
+          chunksLogOf(declaredLogOf(VIEWS_LOG)),
+          chunksLogOf(declaredLogOf(VIEW_BLOCKS_LOG)),
+          chunksLogOf(declaredLogOf(VIEW_HISTORY_LOG)));
 
   public static String groupLog(int group) {
     return "group-" + group;

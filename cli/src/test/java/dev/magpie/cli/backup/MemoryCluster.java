@@ -34,6 +34,7 @@ import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.history.views.ViewThreads;
 import dev.magpie.server.history.views.Views;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.server.result.publish.ScriptedPublisher;
@@ -100,6 +101,9 @@ final class MemoryCluster implements AutoCloseable {
 
   /** Folds a window's views, once {@link ScriptedPublisher#beginViews} has been called. */
   volatile LongFunction<ViewSummaries> fold = window -> ViewSummaries.NONE;
+
+  /** If it names any views, only those are stored, and each in its own lane. */
+  volatile List<View> lanes = List.of();
 
   private final HurriedLoop loop = new HurriedLoop();
   private final EventLoops sockets = EventLoops.unpaced("memory-cluster", 1);
@@ -187,11 +191,19 @@ final class MemoryCluster implements AutoCloseable {
       OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, stores.nextEpoch(), loop);
       rollups.accompany(term);
       term.takeOver(stores.logs, term::beginServing);
-      new ViewArchivist(rollups.views(), term, this::viewsOf, (window, stored) -> {}).start();
+      new ViewArchivist(rollups.views(), stores.documents, term, new ScriptedViews()).start();
       RegionRegistry none = Reflection.newProxy(RegionRegistry.class, (proxy, m, given) -> null);
       Groups groups = new Groups(context, loop, none, feed::latest, () -> true, feed::slowLimits);
       views =
-          new Views(context, 1, stores.documents, loop, feed, groups, rollups, new Loans(1L << 30));
+          new Views(
+              context,
+              new ViewThreads(Runnable::run, Runnable::run, 1),
+              stores.documents,
+              loop,
+              feed,
+              groups,
+              rollups,
+              new Loans(1L << 30));
       restores.accompany(term, rollups::hasRestoredHistoryExpired);
       settle();
     }
@@ -208,8 +220,20 @@ final class MemoryCluster implements AutoCloseable {
     loop.runFor(3000);
   }
 
-  private CompletableFuture<ViewSummaries> viewsOf(long window) {
-    return completedFuture(fold.apply(window));
+  private final class ScriptedViews implements ViewArchivist.Source {
+    @Override
+    public CompletableFuture<List<View>> viewsFor(long window) {
+      return completedFuture(lanes);
+    }
+
+    @Override
+    public CompletableFuture<ViewSummaries> fold(long window, List<View> wanted) {
+      ViewSummaries all = fold.apply(window);
+      return completedFuture(lanes.isEmpty() ? all : all.only(wanted));
+    }
+
+    @Override
+    public void noteStored(long window, ViewSummaries stored, boolean isLast) {}
   }
 
   /** The built-in view's answer. */

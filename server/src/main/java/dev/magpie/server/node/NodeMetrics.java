@@ -15,6 +15,7 @@ import dev.magpie.server.engine.storage.bookie.StorageNode;
 import dev.magpie.server.failover.takeover.FailoverController;
 import dev.magpie.server.failover.takeover.LogState;
 import dev.magpie.server.group.state.SessionUsage;
+import dev.magpie.server.history.rollup.ViewLane;
 import dev.magpie.server.result.publish.ResultFeed;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,6 +83,7 @@ final class NodeMetrics {
       writeView(page, parts.core().context());
       writeClock(page, parts.clock());
       writeFreshness(page, parts.core().context(), parts.core().feed());
+      writeViews(page, parts.core());
       writeStorage(page, parts.storage());
       page.gauge(
           "groups_reserved_bytes",
@@ -144,6 +146,23 @@ final class NodeMetrics {
                       "How long after its window's end the latest result reached this node.",
                       ms / 1e3));
     }
+  }
+
+  private static void writeViews(Page page, Core core) {
+    for (ViewLane lane : ViewLane.values()) {
+      core.views()
+          .lagMs(lane)
+          .ifPresent(
+              ms ->
+                  page.gauge(
+                      "views_lag_seconds",
+                      "How long ago the oldest published window ended whose views are not folded.",
+                      ms / 1e3,
+                      "views",
+                      lane == ViewLane.PROMPT ? "objectives" : "declared"));
+    }
+    page.gauge(
+        "retention_seconds", "For how long events are kept.", core.context().retentionMs() / 1e3);
   }
 
   private static void writeStorage(Page page, Storage storage) {

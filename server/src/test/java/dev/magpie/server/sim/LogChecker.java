@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Json;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.manifest.Manifest;
 import dev.magpie.server.engine.storage.manifest.Manifests;
@@ -52,6 +53,9 @@ final class LogChecker {
   private final Scheduler scheduler;
   private final Model model;
   private final Map<String, Host> hosts = new HashMap<>();
+
+  record DeclaredLane(long fromWindow) {}
+
   private final Manifests manifests;
   private final SortedMap<String, Log> logs = new TreeMap<>();
   private final SortedMap<Long, Ledger> ledgers = new TreeMap<>();
@@ -72,6 +76,9 @@ final class LogChecker {
         name -> {
           if (name.startsWith("logs/")) {
             manifestChanged(name.substring("logs/".length()));
+          } else if (name.equals("declared-views")) {
+            byte[] lane = documents.truth().read(name).join().bytes();
+            model.declaredViewsFrom = Json.read(lane, DeclaredLane.class).fromWindow();
           }
         };
   }

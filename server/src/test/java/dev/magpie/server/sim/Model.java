@@ -120,6 +120,7 @@ final class Model {
 
   private long allowedLeadMs;
   private long viewsFrom = UNSAVED;
+  long declaredViewsFrom = UNSAVED;
 
   private final Scheduler scheduler;
   private final Plan plan;
@@ -385,7 +386,8 @@ final class Model {
     for (long index = from; index < before; index++) {
       long window =
           log.startsWith("view")
-              ? viewsFrom + (log.equals(Context.VIEWS_LOG) ? index : 7 * index)
+              ? (log.contains("-declared") ? declaredViewsFrom : viewsFrom)
+                  + (List.of("views", "views-declared").contains(log) ? index : 7 * index)
               : results ? firstWindow + index : lastWindows.get((int) index);
       scheduler.check(
           window == UNSAVED || hasOutlived(events ? log : Context.RESULTS_LOG, window, retentionMs),

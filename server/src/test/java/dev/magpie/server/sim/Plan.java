@@ -66,6 +66,13 @@ record Plan(
     return new Plan(nodes, nodes, settings, 600_000, Readiness.FOLLOW, Math.max(nodes, MACHINES));
   }
 
+  /** The same as {@link #of}, but events are kept for an hour. */
+  static Plan keepingEvents(int nodes, long windowMs) {
+    Layout layout = of(nodes, windowMs, 8000).layout();
+    return new Plan(
+        nodes, nodes, new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000), 3_600_000);
+  }
+
   Plan withAMachineEach() {
     return new Plan(nodes, shardNodes, settings, resultsRetentionMs, readiness, nodes);
   }

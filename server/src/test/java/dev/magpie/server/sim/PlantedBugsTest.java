@@ -79,8 +79,8 @@ class PlantedBugsTest {
             List.of(Promise.VIEWS_CATCH_UP),
             new Edit(
                 SERVER + "history/views/ViewFold.java",
-                "PATIENCE_MS = 60_000",
-                "PATIENCE_MS = -1")),
+                "!reply.groups.contains(group) && !reply.gone.contains(group)",
+                "false")),
         new Bug(
             "recording a late event under the next window",
             List.of(Promise.LATE_EVENTS),

@@ -17,6 +17,7 @@ import dev.magpie.summary.latency.Percentile;
 import dev.magpie.summary.view.Breakdown;
 import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,9 +80,20 @@ final class ViewJudge {
 
   /** Keeps trying until a node has confirmed each definition. */
   void defineViews() {
-    for (ViewDefinition definition : DEFINITIONS) {
-      define(definition, new boolean[1]);
-    }
+    DEFINITIONS.forEach(this::define);
+  }
+
+  void define(ViewDefinition definition) {
+    define(definition, new boolean[1]);
+  }
+
+  static ViewDefinition viewBy(String... keys) {
+    return new ViewDefinition(String.join(".", keys), List.of(keys), Map.of(), List.of(), null, 0);
+  }
+
+  /** Those that are confirmed so far, and the built-in view. */
+  List<Asked> asked(Predicate<View> which) {
+    return asked.stream().filter(one -> which.test(one.view)).toList();
   }
 
   private void define(ViewDefinition definition, boolean[] done) {
@@ -108,15 +120,34 @@ final class ViewJudge {
     long from = to + 1 - scheduler.upTo(150);
     Asked one = scheduler.pick(asked);
     world.calls.askAny(
-        core -> breakdown(core, one, from, to),
-        answer -> checkRows(one, from, to, answer),
+        core -> core.views().summaryOf(from, to, List.of(one.view)),
+        all -> {
+          Breakdown answer = breakdown(all, one, from, to);
+          checkRows(one, from, to, answer);
+          checkLastingGaps(one, answer, all.unfoldedFrom(one.view));
+        },
         this::checkRefusal);
+  }
+
+  /** At any time, whatever is not said to be still unfolded must have a reason. */
+  private void checkLastingGaps(Asked one, Breakdown answer, long unfoldedFrom) {
+    for (Gap gap : answer.gaps()) {
+      long last = Math.min(gap.to(), unfoldedFrom - 1);
+      scheduler.check(
+          last < gap.from() || isExcused(one, new Gap(gap.from(), last, gap.shards())),
+          Promise.VIEWS_CATCH_UP,
+          () -> one + " lacks " + gap + " for good");
+    }
+  }
+
+  private static Breakdown breakdown(ViewSummaries all, Asked one, long from, long to) {
+    return all.breakdown(one.view, one.question, from, to, 0.5, 0.99);
   }
 
   private static CompletableFuture<Breakdown> breakdown(Core core, Asked one, long from, long to) {
     return core.views()
         .summaryOf(from, to, List.of(one.view))
-        .thenApply(all -> all.breakdown(one.view, one.question, from, to, 0.5, 0.99));
+        .thenApply(all -> breakdown(all, one, from, to));
   }
 
   /** Once the faults are over: the views catch up, and lack only what they could not have. */
@@ -222,7 +253,7 @@ final class ViewJudge {
   /** No label here has values enough to excuse an inexact row, except for a request's id. */
   private static boolean isTrue(Breakdown.Row row, List<Event> events, View view) {
     long failed = events.stream().filter(Event::failed).count();
-    if (row.labels().containsKey("request_id")) {
+    if (row.labels().containsKey("request_id") || view.selection().by().contains("request_id")) {
       return row.events().lower() <= events.size() && events.size() <= row.events().upper();
     }
     if (!row.events().equals(new CountBounds(events.size(), events.size()))

@@ -2,15 +2,11 @@ package dev.magpie.server.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Labels;
 import dev.magpie.server.Context;
 import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -103,7 +99,7 @@ class ViewScenariosTest {
     for (int batch = 0; batch < 20; batch++) {
       source.send(
           IntStream.range(5000 * batch, 5000 * batch + 5000)
-              .mapToObj(id -> withId(id, nowMs))
+              .mapToObj(id -> ViewLagScenariosTest.withId(id, nowMs))
               .toList());
       world.scheduler.runFor(300);
       assertThat(source.isAnsweredUpTo(world.scheduler.nowMs())).isTrue();
@@ -120,12 +116,5 @@ class ViewScenariosTest {
           assertThat(answer.rows()).hasSizeLessThanOrEqualTo(View.DEFAULT_ROWS);
           assertThat(answer.unlistedUpper()).isBetween(1L, 100_000L / 500);
         });
-  }
-
-  private static Event withId(int id, long timeMs) {
-    Event event = ViewJudge.described(new Event(timeMs, "m1", "eu", 1000 + id));
-    Map<String, String> labels = new HashMap<>(event.labels().asMap());
-    labels.put("request_id", "req-" + id);
-    return event.describedBy(Labels.of(labels), null);
   }
 }

@@ -29,10 +29,17 @@ final class CellRange {
     return Cells.of(latencyUs, OCTAVE_BITS);
   }
 
-  /** Takes unsigned bytes, one for each cell from {@code cell} on. The first and last are not 0. */
-  void add(int cell, byte[] bytes, int from, int to) {
-    int at = cover(cell, to - from);
-    for (int i = from; i < to; i++) {
+  /** Takes unsigned bytes, one for each cell. */
+  void add(byte[] bytes) {
+    int from = 0;
+    int to = bytes.length;
+    while (to > 0 && bytes[to - 1] == 0) {
+      to--;
+    }
+    while (from < to && bytes[from] == 0) {
+      from++;
+    }
+    for (int i = from, at = from < to ? cover(from, to - from) : 0; i < to; i++) {
       counts[at++] += bytes[i] & 0xFF;
     }
   }

@@ -30,6 +30,10 @@ final class Key implements Comparable<Key> {
     return texts[index];
   }
 
+  boolean isAllAbsent() {
+    return Arrays.stream(texts).allMatch(ABSENT::equals);
+  }
+
   long heapBytes() {
     long bytes = 48;
     for (String text : texts) {

@@ -20,9 +20,9 @@ import java.util.function.ToLongFunction;
  * floor}.
  */
 final class Tally {
-  private static final int ROOT = 0;
-  private static final int TABLE = 1;
-  private static final int ROW = 2;
+  static final int ROOT = 0;
+  static final int TABLE = 1;
+  static final int ROW = 2;
   private static final int UNIT = 3;
 
   /** With two weights, its map, and its entry in the parent's. Sums of up to 2^111 are covered. */
@@ -51,6 +51,21 @@ final class Tally {
   private Weight missed = Weight.ZERO;
   private Weight floor = Weight.ZERO;
   private Map<Key, Tally> children = Map.of();
+
+  Tally() {}
+
+  /** It keeps the map. */
+  Tally(Weight counted, Weight missed, Weight floor, Map<Key, Tally> children) {
+    this.counted = counted;
+    this.missed = missed;
+    this.floor = floor;
+    this.children = children.isEmpty() ? Map.of() : children;
+  }
+
+  /** No more tables than these fit a root that is cut to so many rows. */
+  static int mostTablesAmong(int rows) {
+    return (int) Math.max(SHARING_TABLES, rows * TABLES_BYTES_PER_ROW / LEAST_TABLE_BYTES);
+  }
 
   Weight counted() {
     return counted;
@@ -119,7 +134,9 @@ final class Tally {
   /** Cuts a root to so many rows in each table, and its rows and tables to their limits. */
   void trim(int rows) {
     for (Tally table : children.values()) {
-      table.keepHeaviest(rows, row -> 1);
+      // The row of the events without any of the keys is in no answer, so it takes no other's
+      // place.
+      table.keepHeaviest(rows, row -> row.getKey().isAllAbsent() ? 0 : 1);
       table.children.values().forEach(row -> row.keepHeaviest(View.MAX_UNITS, unit -> 1));
     }
     long room = rows * TABLES_BYTES_PER_ROW;
@@ -127,6 +144,24 @@ final class Tally {
       shareOut(room, Math.min(rows, SHARING_TABLES));
       keepHeaviest(room, table -> table.getValue().charge());
     }
+  }
+
+  /** Cuts a root to half as many rows again and again, until it takes at most so many bytes. */
+  void fit(int rows, long roomBytes) {
+    for (int limit = rows; limit > 0 && heapBytes() > roomBytes && !mayBeObjective(); limit /= 2) {
+      trim(limit);
+    }
+  }
+
+  /**
+   * Whether a root has only what an objective has, whose rows must all stay. A merge does not know
+   * the definition. Such rows are small, and an objective has no more than it lists.
+   */
+  boolean mayBeObjective() {
+    return children.size() <= 1
+        && children.values().stream()
+            .flatMap(table -> table.children.values().stream())
+            .allMatch(row -> row.children.isEmpty() && row.cells.from(CellRange.SLOW + 1) == 0);
   }
 
   /** Cuts the largest of so many heaviest tables to one size, at which all of those fit. */
@@ -141,7 +176,7 @@ final class Tally {
     long left = room;
     int waiting = smallestFirst.size();
     for (Tally table : smallestFirst) {
-      table.keepHeaviest(left / waiting - OWN_BYTES - table.cells.heapBytes(), Tally::bytesWithKey);
+      table.keepHeaviest(left / waiting - table.ownBytes(), Tally::bytesWithKey);
       left -= table.charge();
       waiting--;
     }
@@ -195,11 +230,15 @@ final class Tally {
 
   /** An estimate that depends on the content alone. */
   long heapBytes() {
-    long bytes = OWN_BYTES + cells.heapBytes();
+    long bytes = ownBytes();
     for (Map.Entry<Key, Tally> child : children.entrySet()) {
       bytes += bytesWithKey(child);
     }
     return bytes;
+  }
+
+  long ownBytes() {
+    return OWN_BYTES + cells.heapBytes();
   }
 
   /** Writes a root. */

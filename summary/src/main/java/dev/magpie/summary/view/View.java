@@ -122,6 +122,11 @@ public final class View {
     return kind == OBJECTIVE;
   }
 
+  /** Whether it is neither an objective nor the built-in view. */
+  public boolean isDeclared() {
+    return kind == CHOSEN_KEYS;
+  }
+
   /** Only an objective has one. */
   public long underUs() {
     return underUs;

@@ -1,56 +1,130 @@
 package dev.magpie.summary.view;
 
 import dev.magpie.summary.ShardSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * Records some views of one window's events. The same batches in the same order give the same
- * bytes. Not thread-safe.
+ * Records some views of one window's events, in bounded memory and at a bounded cost for each
+ * event. The same batches in the same order give the same bytes. Not thread-safe.
  */
 public final class ViewRecorder {
-  private final List<OneView> views;
-  private final boolean needsLabels;
+  /** It holds any one view at all of its limits. */
+  public static final long AMPLE_BYTES = 40 << 20;
 
-  /** A view that comes twice is recorded once. */
+  /** An ordinary view takes less, however many keys it meets. */
+  private static final long USUAL_VIEW_BYTES = 5 << 19;
+
+  private static final long OBJECTIVE_ROW_BYTES = 320;
+  private static final long MOST_READER_BYTES = 8 << 20;
+
+  private final List<ViewCounter> counters = new ArrayList<>();
+  private final ColumnReaders readers;
+  private final long roomBytes;
+
   public ViewRecorder(Collection<View> views) {
-    this.views = views.stream().distinct().map(OneView::new).toList();
-    this.needsLabels = views.stream().allMatch(View::hasEachLabel);
+    this(views, AMPLE_BYTES);
+  }
+
+  /**
+   * A view that comes twice is recorded once.
+   *
+   * @param roomBytes beyond them the largest view drops its lightest rows, and so gets wider
+   *     bounds. An objective stays exact, and has a row for each of its merchants beside that room.
+   *     To {@link #summarize} takes as much again
+   */
+  public ViewRecorder(Collection<View> views, long roomBytes) {
+    List<View> distinct = views.stream().distinct().toList();
+    distinct.forEach(view -> counters.add(new ViewCounter(view)));
+    this.readers = new ColumnReaders(distinct);
+    this.roomBytes = roomBytes;
+  }
+
+  /** Divides the views among recorders with this room, so that none need crowd another. */
+  public static List<List<View>> divide(List<View> views, long roomBytes) {
+    List<List<View>> divided = new ArrayList<>();
+    long left = 0;
+    for (View view : views) {
+      long bytes = view.isObjective() ? view.rows() * OBJECTIVE_ROW_BYTES : USUAL_VIEW_BYTES;
+      if (bytes > left) {
+        divided.add(new ArrayList<>());
+        left = roomBytes - readerRoomIn(roomBytes);
+      }
+      divided.get(divided.size() - 1).add(view);
+      left -= bytes;
+    }
+    return divided;
+  }
+
+  private static long readerRoomIn(long roomBytes) {
+    return Math.min(MOST_READER_BYTES, roomBytes / 5);
   }
 
   public void add(EventColumns batch) {
-    for (OneView one : views) {
-      if (!one.view.hasEachLabel() || batch.labels() != null) {
-        one.add(batch);
-      }
+    if (!takes(batch.labels() != null)) {
+      return;
     }
+    BitSet failed = batch.failed();
+    for (int first = 0; first < batch.size(); first += EventRun.MAX_LENGTH) {
+      EventRun run = new EventRun(batch, failed, readers, first);
+      for (ViewCounter counter : counters) {
+        counter.add(run);
+      }
+      keepWithinRoom();
+    }
+  }
+
+  private void keepWithinRoom() {
+    long readerRoom = readerRoomIn(roomBytes);
+    if (readers.heapBytes() > readerRoom) {
+      readers.forget();
+    }
+    boolean mayShrink = true;
+    while (mayShrink && bytesOfBoundedViews() > roomBytes - readerRoom) {
+      mayShrink =
+          counters.stream()
+              .filter(counter -> !counter.view.isObjective())
+              .max(Comparator.comparingLong(ViewCounter::heapBytes))
+              .orElseThrow()
+              .shrink();
+    }
+  }
+
+  private long bytesOfBoundedViews() {
+    long bytes = 0;
+    for (ViewCounter counter : counters) {
+      bytes += counter.view.isObjective() ? 0 : counter.heapBytes();
+    }
+    return bytes;
   }
 
   /** False if a batch with or without labels would change nothing, and need not be decoded. */
   public boolean takes(boolean hasLabels) {
-    return hasLabels || !needsLabels;
-  }
-
-  public boolean hasAll(Collection<View> wanted) {
-    return views.stream().map(one -> one.view).toList().containsAll(wanted);
-  }
-
-  /** Whether a view has had more combinations than it counts quickly, as with a request id. */
-  public boolean isFlooded() {
-    for (OneView one : views) {
-      if (one.earlierBytes > 0) {
+    for (ViewCounter counter : counters) {
+      if (hasLabels || !counter.view.hasEachLabel()) {
         return true;
       }
     }
     return false;
   }
 
-  /** About what it holds on the heap. It is quick enough to ask after each batch. */
+  public List<View> views() {
+    return counters.stream().map(counter -> counter.view).toList();
+  }
+
+  /** Stops recording the views that have had to drop rows, and lets go of them. */
+  public void removeFlooded() {
+    counters.removeIf(ViewCounter::isFlooded);
+  }
+
+  /** At least what it holds on the heap. It is quick enough to ask after each batch. */
   public long heapBytes() {
-    long bytes = 0;
-    for (OneView one : views) {
-      bytes += one.earlierBytes + one.recent.heapBytes();
+    long bytes = readers.heapBytes();
+    for (ViewCounter counter : counters) {
+      bytes += counter.heapBytes();
     }
     return bytes;
   }
@@ -62,40 +136,7 @@ public final class ViewRecorder {
    */
   public ViewSummaries summarize(long window, ShardSet shards, int allShards) {
     Coverage coverage = Coverage.of(window, shards, allShards);
-    return new ViewSummaries(views.stream().map(one -> one.summarize(coverage)).toList());
-  }
-
-  private static final class OneView {
-    final View view;
-    final Tally earlier = new Tally();
-    long earlierBytes;
-    Combinations recent;
-
-    OneView(View view) {
-      this.view = view;
-      this.recent = new Combinations(view);
-    }
-
-    void add(EventColumns batch) {
-      BitSet failed = batch.failed();
-      BitSet leftOut = batch.leftOut();
-      for (int first = 0; first < batch.size(); first += Combinations.MAX_RUN) {
-        int length = Math.min(Combinations.MAX_RUN, batch.size() - first);
-        recent.add(batch, failed, leftOut, first, length);
-        if (recent.isFull()) {
-          recent.addTo(earlier);
-          recent = new Combinations(view);
-          earlier.trim(view.rows());
-          earlierBytes = earlier.heapBytes();
-        }
-      }
-    }
-
-    ViewSummary summarize(Coverage coverage) {
-      Tally all = new Tally();
-      all.add(earlier);
-      recent.addTo(all);
-      return ViewSummary.of(view, coverage, all);
-    }
+    return new ViewSummaries(
+        counters.stream().map(counter -> counter.summarize(coverage, roomBytes)).toList());
   }
 }

@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * The views of a group's part, a window, or a range of any length. Each view knows which shards of
@@ -23,6 +25,9 @@ public final class ViewSummaries {
   public static final ViewSummaries NONE = new ViewSummaries(List.of());
 
   private static final Envelope ENVELOPE = new Envelope('B', 1);
+
+  /** A view of this size keeps its rows, whatever the others take. */
+  private static final int SMALL_BYTES = 16 << 10;
 
   private final List<ViewSummary> views;
   private final Map<View, Long> unfoldedFrom;
@@ -97,13 +102,18 @@ public final class ViewSummaries {
    * @throws IllegalArgumentException if two of them hold the same shard of a window, in one view
    */
   public static ViewSummaries merge(List<ViewSummaries> parts) {
+    return merge(parts, ViewRecorder.AMPLE_BYTES);
+  }
+
+  /** The same, in this room beside one decoded part. A view that needs more gets wider bounds. */
+  public static ViewSummaries merge(List<ViewSummaries> parts, long roomBytes) {
     return new ViewSummaries(
         parts.stream()
             .flatMap(part -> part.views.stream())
             .collect(groupingBy(ViewSummary::id))
             .values()
             .stream()
-            .map(ViewSummary::merge)
+            .map(ofOneView -> ViewSummary.merge(ofOneView, roomBytes))
             .toList());
   }
 
@@ -126,14 +136,27 @@ public final class ViewSummaries {
         wanted.stream().distinct().flatMap(view -> find(view).stream()).toList());
   }
 
-  /** Without its largest views, as far as that is needed to stay within so many bytes. */
+  /**
+   * Its largest views drop their lightest rows, as far as that is needed to stay within so many
+   * bytes. No view loses a window, and no objective a row, so it may still be larger.
+   */
   public ViewSummaries within(long maxBytes) {
-    List<ViewSummary> kept = new ArrayList<>(views);
-    kept.sort(Comparator.comparingLong(ViewSummary::heapBytes));
-    while (!kept.isEmpty() && new ViewSummaries(kept).heapBytes() > maxBytes) {
-      kept.remove(kept.size() - 1);
+    List<ViewSummary> done = new ArrayList<>();
+    Queue<ViewSummary> largestFirst =
+        new PriorityQueue<>(
+            Comparator.comparingLong((ViewSummary view) -> -view.tallies().length)
+                .thenComparingLong(ViewSummary::id));
+    largestFirst.addAll(views);
+    long excess = heapBytes() - maxBytes;
+    while (excess > 0 && !largestFirst.isEmpty()) {
+      ViewSummary largest = largestFirst.remove();
+      Optional<ViewSummary> smaller =
+          largest.tallies().length < SMALL_BYTES ? Optional.empty() : largest.shrunk();
+      excess -= largest.heapBytes() - smaller.orElse(largest).heapBytes();
+      smaller.ifPresentOrElse(largestFirst::add, () -> done.add(largest));
     }
-    return new ViewSummaries(kept);
+    done.addAll(largestFirst);
+    return new ViewSummaries(done);
   }
 
   /**
@@ -175,6 +198,16 @@ public final class ViewSummaries {
         .map(key -> key.get(0))
         .sorted()
         .toList();
+  }
+
+  /** Whether it has no shard of any window for this view. */
+  public boolean lacksWholly(View view) {
+    return find(view).isEmpty();
+  }
+
+  /** The part of its bytes that a merge decodes. */
+  public long encodedRowBytes() {
+    return views.stream().mapToLong(view -> view.tallies().length).sum();
   }
 
   Optional<ViewSummary> find(View view) {

@@ -5,6 +5,7 @@ import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One view of some shards and windows. It needs no definition to merge, so a view that was removed
@@ -32,8 +33,11 @@ record ViewSummary(long id, int rows, int width, Coverage coverage, byte[] talli
     return new ViewSummary(id, rows, width, coverage, TALLIES.wrap(root::writeTo));
   }
 
-  /** Of one view. It decodes one part at a time, and in the same order however they are given. */
-  static ViewSummary merge(List<ViewSummary> parts) {
+  /**
+   * Of one view. It decodes one part at a time, and in the same order however they are given. The
+   * sum is cut to so many bytes before the next part is added.
+   */
+  static ViewSummary merge(List<ViewSummary> parts, long roomBytes) {
     ViewSummary first = parts.get(0);
     if (parts.size() == 1) {
       return first;
@@ -49,8 +53,22 @@ record ViewSummary(long id, int rows, int width, Coverage coverage, byte[] talli
       }
       uncutBytes += part.tallies.length;
       sum.add(part.root(first.rows, first.width));
+      sum.fit(ROOM_IN_MERGE * first.rows, roomBytes);
     }
     return encode(first.id, first.rows, first.width, coverage, sum);
+  }
+
+  /** With fewer rows and wider bounds, and a quarter less bytes. Empty if that cannot be had. */
+  Optional<ViewSummary> shrunk() {
+    Tally root = root(rows, width);
+    for (int limit = rows / 2; limit > 0 && !root.mayBeObjective(); limit /= 2) {
+      root.trim(limit);
+      ViewSummary smaller = encode(id, rows, width, coverage, root);
+      if (smaller.tallies.length <= tallies.length * 3L / 4) {
+        return Optional.of(smaller);
+      }
+    }
+    return Optional.empty();
   }
 
   /** For a caller that expects this shape. */

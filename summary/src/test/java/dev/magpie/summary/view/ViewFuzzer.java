@@ -44,22 +44,17 @@ public final class ViewFuzzer {
 
   static List<byte[]> samples() {
     List<ViewSummaries> parts = new ArrayList<>();
-    Tally root = new Tally();
     for (int part = 0; part < 3; part++) {
       int shift = part;
       Columns batch = Columns.of(IntStream.range(0, 9).mapToObj(i -> event(i, shift)).toList());
       ViewRecorder recorder = new ViewRecorder(List.of(VIEW, View.objective(Map.of(), 9)));
       recorder.add(batch);
       parts.add(recorder.summarize(part / 2, ShardSet.of(part), 3));
-      Combinations recent = new Combinations(VIEW);
-      recent.add(batch, batch.failed(), batch.leftOut(), 0, batch.size());
-      recent.addTo(root);
-      root.trim(VIEW.rows());
     }
     return List.of(
         parts.get(0).toBytes(),
         ViewSummaries.merge(parts).toBytes(),
-        TALLIES.wrap(root::writeTo),
+        ViewSummaries.merge(parts).find(VIEW).orElseThrow().tallies(),
         View.LABELS.toBytes(),
         View.of(Selection.of("a", "region").where("b", Set.of("x", "y"))).toBytes(),
         View.objective(Map.of("a", Set.of("x")), 300_000, Set.of("m", "n")).toBytes());

@@ -165,6 +165,77 @@ class ViewLimitsTest {
     assertThat(recorder.summarize(0, ShardSet.of(0), 1).toBytes()).hasSizeLessThan(50);
   }
 
+  @Test
+  void eventsWithoutAnyOfAViewsKeysTakeNoRow() {
+    View view = View.of(Selection.of("endpoint", "status"));
+    List<Request> events = many(1029, i -> i < 1024 ? endpoint(i) : Request.of(Map.of(), 5));
+    Breakdown answer = Columns.summarize(events, view).breakdown(view, view.selection(), 0, 0);
+
+    assertThat(answer.rows()).hasSize(1024).allMatch(row -> row.events().upper() == 1);
+    assertThat(answer.unlistedUpper()).isZero();
+  }
+
+  @Test
+  void wideViewsKeepToTheirRoomAndCostTheOthersNothing() {
+    View objective = View.objective(Map.of(), 300);
+    View narrow = View.of(Selection.of("status"));
+    List<View> views = new ArrayList<>(List.of(objective, narrow, View.LABELS));
+    List<View> wide =
+        List.of(
+            View.of(Selection.of("merchant")),
+            View.of(Selection.of("merchant", "status")),
+            View.of(Selection.of("merchant", "status", "region")));
+    views.addAll(wide);
+    List<Request> events = many(60_000, ViewLimitsTest::amongManyMerchants);
+    ViewRecorder recorder = new ViewRecorder(views, 1 << 20);
+    for (int from = 0; from < events.size(); from += 250) {
+      recorder.add(Columns.of(events.subList(from, from + 250)));
+      assertThat(recorder.heapBytes()).isLessThan((1 << 20) + 4096);
+    }
+    ViewSummaries part = recorder.summarize(0, ShardSet.of(0), 1);
+
+    check(part, Selection.of("status"), events, true);
+    for (View view : views.stream().filter(one -> !one.equals(View.LABELS)).toList()) {
+      Breakdown answer = part.breakdown(view, view.selection(), 0, 0, ExactCount.QS);
+      ExactCount.check(answer, view, view.selection(), events, !wide.contains(view));
+      assertThat(answer.events()).isEqualTo(new CountBounds(60_000, 60_000));
+      assertThat(answer.rows().get(0).events().lower()).isGreaterThanOrEqualTo(4000);
+      assertThat(answer.unlistedUpper()).isLessThan(600);
+    }
+  }
+
+  @Test
+  void summariesThatAreTooLargeLoseLightRowsAndNeverAWindowOrAListedMerchant() {
+    Set<String> listed = IntStream.range(0, 10_000).mapToObj(i -> "m" + i).collect(toSet());
+    View objective = View.objective(Map.of(), 300, listed);
+    View wide = View.of(Selection.of("merchant", "status"));
+    List<Request> events = many(60_000, ViewLimitsTest::amongManyMerchants);
+    List<ViewSummaries> windows = new ArrayList<>();
+    for (int window = 0; window < 2; window++) {
+      ViewRecorder recorder = new ViewRecorder(List.of(objective, wide));
+      recorder.add(Columns.of(events.subList(30_000 * window, 30_000 * (window + 1))));
+      windows.add(recorder.summarize(window, ShardSet.of(0), 1));
+    }
+    ViewSummaries ample = ViewSummaries.merge(windows);
+
+    for (ViewSummaries small : List.of(ample.within(1000), ViewSummaries.merge(windows, 100_000))) {
+      assertThat(small.only(List.of(wide)).heapBytes())
+          .isLessThan(ample.only(List.of(wide)).heapBytes() * 3 / 4);
+      for (View view : List.of(objective, wide)) {
+        Breakdown answer = small.breakdown(view, view.selection(), 0, 1, ExactCount.QS);
+        ExactCount.check(answer, view, view.selection(), events, view.isObjective());
+        assertThat(answer.gaps()).isEmpty();
+      }
+    }
+  }
+
+  /** A fifth are of one merchant, a fifth of 700, and the rest of 30,000. */
+  private static Request amongManyMerchants(int i) {
+    int merchant = i % 5 == 0 ? 0 : i % 5 == 1 ? i % 700 : i * 7919 % 30_011;
+    Request event = Request.of(Map.of("status", "s" + i % 3), i % 9000).by("m" + merchant);
+    return (i % 11 == 0 ? event.failing() : event).paying(i, "USD");
+  }
+
   private static ViewSummaries recordWithin(long bytes, List<Request> events) {
     ViewRecorder recorder = new ViewRecorder(List.of(View.LABELS));
     for (int from = 0; from < events.size(); from += 250) {

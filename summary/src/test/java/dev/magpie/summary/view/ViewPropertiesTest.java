@@ -99,6 +99,10 @@ class ViewPropertiesTest {
     return Seeds.usually(60);
   }
 
+  static LongStream someSeeds() {
+    return Seeds.usually(20);
+  }
+
   static LongStream fewSeeds() {
     return Seeds.usually(3);
   }
@@ -141,6 +145,30 @@ class ViewPropertiesTest {
     assertThat(falls).isPositive();
     assertThat(part.toBytes()).isEqualTo(plain.summarize(0, ShardSet.of(0), SHARDS).toBytes());
     check(new Node(part, events, Set.of(0)), views, random, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void boundsHoldInAnyRoom(long seed) {
+    Random random = randomOf(seed);
+    List<View> views = drawViews(random, upTo(300, random));
+    Traffic traffic = random.nextBoolean() ? Traffic.any(random) : Traffic.flood(random);
+    List<Request> events = new ArrayList<>();
+    List<ViewSummaries> parts = new ArrayList<>();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      ViewRecorder recorder = new ViewRecorder(views, upTo(1 << 21, random));
+      batchesOf(drawEvents(traffic, 2000), events, random).forEach(recorder::add);
+      parts.add(recorder.summarize(0, ShardSet.of(shard), SHARDS));
+    }
+    ViewSummaries all =
+        ViewSummaries.merge(parts, upTo(1 << 21, random)).within(upTo(1 << 16, random));
+    for (View view : views) {
+      for (Selection question : drawQuestions(view, random)) {
+        Breakdown answer = all.breakdown(view, question, 0, 0, ExactCount.QS);
+        ExactCount.check(answer, view, question, events, view.isObjective());
+        assertThat(answer.gaps()).isEmpty();
+      }
+    }
   }
 
   private static void checkTree(List<View> views, Traffic traffic, int events, boolean exact) {

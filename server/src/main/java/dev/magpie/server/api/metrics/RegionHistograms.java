@@ -21,7 +21,7 @@ public final class RegionHistograms extends RunningTotals<LatencyBuckets> {
   }
 
   @Override
-  synchronized void add(LatencyBuckets more) {
+  synchronized long add(LatencyBuckets more, long from, long to) {
     more.byRegion()
         .forEach(
             (region, counts) -> {
@@ -29,6 +29,7 @@ public final class RegionHistograms extends RunningTotals<LatencyBuckets> {
                 totals.add(region, counts);
               }
             });
+    return to;
   }
 
   /** Forgets the regions that are no longer registered. */

@@ -20,7 +20,13 @@ public abstract class RunningTotals<T> {
     this.source = source;
   }
 
-  abstract void add(T more);
+  /** Returns the last of the windows that were read which it has now counted. */
+  abstract long add(T more, long from, long to);
+
+  /** After a long time without a scrape, only so many of the newest windows are read. */
+  long mostPerScrape() {
+    return ResultTally.MOST_PER_SCRAPE;
+  }
 
   /** Never fails, and waits for a second at most. What fails is read at the next scrape. */
   public synchronized CompletableFuture<?> catchUp(long oldest, long newest) {
@@ -28,21 +34,22 @@ public abstract class RunningTotals<T> {
       return completedFuture(null);
     }
     reading = true;
-    long from =
+    countedThrough =
         countedThrough == Long.MIN_VALUE
-            ? newest
-            : Math.max(countedThrough, newest - ResultTally.MOST_PER_SCRAPE) + 1;
+            ? newest - 1
+            : newest - Math.min(newest - countedThrough, mostPerScrape());
+    long from = countedThrough + 1;
     return completedFuture(from)
         .thenCompose(first -> source.read(first, newest))
-        .thenAccept(this::add)
-        .whenComplete((done, failure) -> endReading(failure == null, newest))
+        .thenApply(more -> add(more, from, newest))
+        .whenComplete((through, failure) -> endReading(failure == null ? through : from - 1))
         .copy()
         .orTimeout(1, SECONDS)
         .exceptionally(unreadable -> null);
   }
 
-  private synchronized void endReading(boolean counted, long through) {
-    countedThrough = counted ? through : countedThrough;
+  private synchronized void endReading(long through) {
+    countedThrough = through;
     reading = false;
   }
 }

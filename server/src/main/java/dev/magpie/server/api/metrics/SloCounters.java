@@ -5,16 +5,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.protocol.Slo;
 import dev.magpie.protocol.SloStatus.Counts;
 import dev.magpie.server.history.query.ViewAnswers;
+import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.server.history.views.Views;
 import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Each objective's events, of all merchants, from the first scrape on. Thread-safe. */
-public final class SloCounters extends RunningTotals<List<SloCounters.Total>> {
+/**
+ * Each objective's events, of all merchants, from the first scrape on. A window counts once it is
+ * folded, however late that is. Thread-safe.
+ */
+public final class SloCounters extends RunningTotals<SloCounters.Folded> {
   /** It begins anew when its name is given to another view. */
   record Total(Slo.Listed slo, View view, long events, long bad) {
     Total after(Total before) {
@@ -24,13 +30,16 @@ public final class SloCounters extends RunningTotals<List<SloCounters.Total>> {
     }
   }
 
+  /** What a range's windows add, as far as they are folded. */
+  record Folded(List<Total> totals, long unfoldedFrom) {}
+
   private Map<String, Total> totals = Map.of();
 
   public SloCounters(Supplier<Views> views) {
     super((from, to) -> read(views.get(), from, to));
   }
 
-  private static CompletableFuture<List<Total>> read(Views views, long from, long to) {
+  private static CompletableFuture<Folded> read(Views views, long from, long to) {
     return views
         .catalog()
         .list()
@@ -38,34 +47,42 @@ public final class SloCounters extends RunningTotals<List<SloCounters.Total>> {
         .thenCompose(
             slos ->
                 slos.isEmpty()
-                    ? completedFuture(List.<Total>of())
+                    ? completedFuture(new Folded(List.of(), Long.MAX_VALUE))
                     : views
-                        .summaryOf(from, to, slos.stream().map(one -> one.views().get(0)).toList())
-                        .thenApply(
-                            kept ->
-                                slos.stream()
-                                    .map(
-                                        one -> {
-                                          View view = one.views().get(0);
-                                          Counts found =
-                                              ViewAnswers.countsOf(kept, view, "", from, to);
-                                          return new Total(
-                                              Slo.Listed.of(one.definition()),
-                                              view,
-                                              found.events(),
-                                              found.bad());
-                                        })
-                                    .toList()));
+                        .summaryOf(from, to, slos.stream().map(SloCounters::viewOf).toList())
+                        .thenApply(kept -> foldedOf(slos, kept, from, to)));
+  }
+
+  private static View viewOf(Defined slo) {
+    return slo.views().get(0);
+  }
+
+  /** All objectives are folded together, so the first stands for them. */
+  private static Folded foldedOf(List<Defined> slos, ViewSummaries kept, long from, long to) {
+    List<Total> totals = new ArrayList<>();
+    for (Defined slo : slos) {
+      Counts found = ViewAnswers.countsOf(kept, viewOf(slo), "", from, to);
+      totals.add(
+          new Total(Slo.Listed.of(slo.definition()), viewOf(slo), found.events(), found.bad()));
+    }
+    return new Folded(totals, kept.unfoldedFrom(viewOf(slos.get(0))));
+  }
+
+  /** A range of any length is read from a few blocks. */
+  @Override
+  long mostPerScrape() {
+    return Long.MAX_VALUE;
   }
 
   @Override
-  synchronized void add(List<Total> more) {
+  synchronized long add(Folded more, long from, long to) {
     Map<String, Total> next = new TreeMap<>();
-    for (Total one : more) {
+    for (Total one : more.totals) {
       Total before = totals.get(one.slo.name());
       next.put(one.slo.name(), before == null ? one : one.after(before));
     }
     totals = next;
+    return Math.min(to, Math.max(from, more.unfoldedFrom) - 1);
   }
 
   public synchronized void writeTo(Page page) {

@@ -151,6 +151,19 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     return Math.max(percent(4), percent(10) - 2 * rangeFold());
   }
 
+  /**
+   * For one recorder of views, or one merge of them. Views that need more get wider bounds. A
+   * replay or a merge borrows twice as much.
+   */
+  public long roomForViews() {
+    return Math.max(6 << 20, Math.min(40 << 20, percent(2)));
+  }
+
+  /** How many groups each lane of views may replay at once. */
+  public int viewReplays() {
+    return (int) Math.max(1, percent(8) / (2 * roomForViews()));
+  }
+
   /** Requests that are being parsed. */
   public long requests() {
     return percent(6);

@@ -240,8 +240,13 @@ public final class GroupLog {
      * of the visitor, so after a failure this scan must not be used again.
      */
     public CompletableFuture<Void> forEach(Consumer<GroupEntry> visitor) {
+      return forEach(visitor, Integer.MAX_VALUE);
+    }
+
+    /** The same for a slow visitor. It gives its thread back after so many stored bytes. */
+    public CompletableFuture<Void> forEach(Consumer<GroupEntry> visitor, int stepBytes) {
       CompletableFuture<Void> done = new CompletableFuture<>();
-      visit(readFrom(next), visitor, done);
+      visit(readFrom(next), visitor, stepBytes, done);
       return done;
     }
 
@@ -257,16 +262,22 @@ public final class GroupLog {
     private void visit(
         CompletableFuture<List<byte[]>> step,
         Consumer<GroupEntry> visitor,
+        int stepBytes,
         CompletableFuture<Void> done) {
       step.thenAcceptAsync(
               read -> {
-                List<byte[]> wanted = read.stream().takeWhile(this::advanceOver).toList();
+                List<byte[]> first = firstOf(read, stepBytes);
+                List<byte[]> wanted = first.stream().takeWhile(this::advanceOver).toList();
                 if (wanted.isEmpty()) {
                   done.complete(null);
                 } else {
-                  CompletableFuture<List<byte[]>> following = readFrom(next);
+                  CompletableFuture<List<byte[]>> following =
+                      wanted.size() < read.size() && next < end
+                          ? CompletableFuture.completedFuture(
+                              read.subList(wanted.size(), read.size()))
+                          : readFrom(next);
                   wanted.forEach(entry -> visitor.accept(GroupEntry.parse(entry)));
-                  visit(following, visitor, done);
+                  visit(following, visitor, stepBytes, done);
                 }
               },
               compute)
@@ -275,6 +286,15 @@ public final class GroupLog {
                 done.completeExceptionally(failure);
                 return null;
               });
+    }
+
+    /** Up to the entry that reaches this size. */
+    private static List<byte[]> firstOf(List<byte[]> entries, int bytes) {
+      int count = 0;
+      for (long left = bytes; left > 0 && count < entries.size(); count++) {
+        left -= entries.get(count).length;
+      }
+      return entries.subList(0, count);
     }
 
     /** Steps over the entry, or ends the scan at it. */

@@ -99,7 +99,7 @@ public final class GroupState {
     this.context = context;
     this.foldSettings = context.foldSettings();
     this.group = group;
-    this.views = new GroupViews(context.layout());
+    this.views = new GroupViews(context.layout(), context.heap().roomForViews());
 
     this.saved = nothingSaved();
     this.oldestOpen = context.firstWindow();

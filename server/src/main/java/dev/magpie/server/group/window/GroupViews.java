@@ -4,7 +4,6 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.DecodedEvents;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.summary.view.View;
@@ -12,52 +11,100 @@ import dev.magpie.summary.view.ViewRecorder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Records views of the entries that an owner appends, while their events are in the cache. It only
- * spares a pass over the log, so any window may be forgotten at any time. Not thread-safe.
+ * spares a pass over the log, so any view of any window may be forgotten at any time. Not
+ * thread-safe.
  */
 public final class GroupViews {
-  /** A sealed window's recorder if there is one, and the log's end as of the last seal. */
-  public record Released(Optional<ViewRecorder> recorded, long sealedBelow, long end) {}
+  /** What was recorded of a sealed window, and the log's end as of the last seal. */
+  public record Released(List<ViewRecorder> recorded, long sealedBelow, long end) {}
 
   private static final long KEPT_MS = 10_000;
 
-  private final Layout layout;
-  private final NavigableMap<Long, ViewRecorder> recorders = new TreeMap<>();
-  private Supplier<List<View>> wanted = List::of;
-  // Invariant: each window from this one on has all its events in its recorder, or has none.
-  private long wholeFrom = Long.MAX_VALUE;
+  /** The declared views, or the others. The two kinds are fetched at different times. */
+  private final class Kind {
+    final boolean isDeclared;
+    final NavigableMap<Long, ViewRecorder> recorders = new TreeMap<>();
+    // Invariant: each window from this one on has all its events in its recorder, or has none.
+    long wholeFrom = Long.MAX_VALUE;
 
-  public GroupViews(Layout layout) {
+    Kind(boolean isDeclared) {
+      this.isDeclared = isDeclared;
+    }
+
+    List<View> among(List<View> views) {
+      return views.stream().filter(view -> view.isDeclared() == isDeclared).toList();
+    }
+
+    void add(GroupEntry entry, List<LoggedBatch> batches) {
+      for (long w = Math.max(wholeFrom, entry.open().oldest()); w <= entry.reached(); w++) {
+        ViewRecorder recorder =
+            recorders.computeIfAbsent(w, any -> new ViewRecorder(among(wanted.get()), roomBytes));
+        recordAndKeepDecoded(recorder, layout, w, entry.open(), batches);
+        if (isDeclared) {
+          // Many such views together would cost more than all else that this thread does.
+          recorder.removeFlooded();
+        }
+      }
+    }
+
+    Stream<ViewRecorder> release(long window, List<View> all) {
+      List<View> views = among(all);
+      if (views.isEmpty() || window < wholeFrom) {
+        return Stream.of();
+      }
+      ViewRecorder recorder = recorders.getOrDefault(window, new ViewRecorder(views, roomBytes));
+      forgetThrough(window);
+      return Stream.of(recorder);
+    }
+
+    void forgetThrough(long window) {
+      wholeFrom = Math.max(wholeFrom, window + 1);
+      recorders.headMap(wholeFrom).clear();
+    }
+  }
+
+  private final Layout layout;
+  private final long roomBytes;
+  private final List<Kind> kinds = List.of(new Kind(false), new Kind(true));
+  private Supplier<List<View>> wanted = List::of;
+
+  /** {@code roomBytes} are for each recorder. */
+  public GroupViews(Layout layout, long roomBytes) {
     this.layout = layout;
+    this.roomBytes = roomBytes;
   }
 
   /** No entry so far has reached this window. Each gets the views wanted at its first entry. */
   public void begin(long window, Supplier<List<View>> views) {
-    wholeFrom = window;
+    kinds.forEach(kind -> kind.wholeFrom = window);
     wanted = views;
   }
 
   public void add(GroupEntry entry, List<LoggedBatch> batches) {
-    if (entry.format() < Version.LABELS_SINCE) {
-      forgetThrough(entry.reached());
+    for (Kind kind : kinds) {
+      kind.add(entry, batches);
     }
-    for (long w = Math.max(wholeFrom, entry.open().oldest()); w <= entry.reached(); w++) {
-      ViewRecorder recorder = recorders.computeIfAbsent(w, any -> new ViewRecorder(wanted.get()));
-      record(recorder, layout, w, entry.open(), batches);
-      if (recorder.isFlooded()) {
-        // Such events are slow to count, and must not hold up the receipts.
-        forgetThrough(w);
-      }
-    }
+    Scratch.ofThisThread().clear();
   }
 
   /** Adds those of an entry's events that count in the window. */
   public static void record(
+      ViewRecorder recorder,
+      Layout layout,
+      long window,
+      OpenWindows open,
+      List<LoggedBatch> batches) {
+    recordAndKeepDecoded(recorder, layout, window, open, batches);
+    Scratch.ofThisThread().clear();
+  }
+
+  private static void recordAndKeepDecoded(
       ViewRecorder recorder,
       Layout layout,
       long window,
@@ -84,38 +131,33 @@ public final class GroupViews {
         recorder.add(new BatchColumns(batch, decoder, leftOut));
       }
     }
-    memory.clear();
   }
 
-  /** Gives up the recorder of a window whose seal is durable, if it has all of these views. */
-  public Optional<ViewRecorder> release(long window, List<View> views) {
-    ViewRecorder recorder =
-        window < wholeFrom ? null : recorders.getOrDefault(window, new ViewRecorder(views));
-    forgetThrough(window);
-    return Optional.ofNullable(recorder).filter(found -> found.hasAll(views));
+  /** Gives up what it has of these views in a window whose seal is durable. It may have others. */
+  public List<ViewRecorder> release(long window, List<View> views) {
+    return kinds.stream().flatMap(kind -> kind.release(window, views)).toList();
   }
 
   /** Views are fetched right after their result, unless the publisher has fallen behind. */
   public void notePublished(long window) {
-    forgetThrough(window - 1 - KEPT_MS / layout.windowMs());
-  }
-
-  private void forgetThrough(long window) {
-    wholeFrom = Math.max(wholeFrom, window + 1);
-    recorders.headMap(wholeFrom).clear();
+    kinds.forEach(kind -> kind.forgetThrough(window - 1 - KEPT_MS / layout.windowMs()));
   }
 
   /** Gives its memory to the events. */
   public void makeRoom() {
-    if (!recorders.isEmpty()) {
-      forgetThrough(recorders.lastKey());
+    for (Kind kind : kinds) {
+      if (!kind.recorders.isEmpty()) {
+        kind.forgetThrough(kind.recorders.lastKey());
+      }
     }
   }
 
   public long heapBytes() {
     long bytes = 0;
-    for (ViewRecorder recorder : recorders.values()) {
-      bytes += recorder.heapBytes();
+    for (Kind kind : kinds) {
+      for (ViewRecorder recorder : kind.recorders.values()) {
+        bytes += recorder.heapBytes();
+      }
     }
     return bytes;
   }

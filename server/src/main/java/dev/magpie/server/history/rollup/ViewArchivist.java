@@ -1,59 +1,76 @@
 package dev.magpie.server.history.rollup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Json;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.failover.takeover.OwnerTerm;
-import dev.magpie.server.history.rollup.ViewArchive.Stored;
-import dev.magpie.server.result.publish.LargeSummaries;
+import dev.magpie.server.history.rollup.ViewProgress.Shelved;
+import dev.magpie.server.history.rollup.ViewProgress.Stored;
 import dev.magpie.server.result.publish.ResultFeed;
-import dev.magpie.server.result.publish.SideLog;
+import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the views of each published window, and folds them into blocks and periods, for one term
- * of the results log. A new publisher goes on where each log ends. Belongs to the term's loop.
+ * Has the views of each published window folded and stored, in their lanes, for one term of the
+ * results log. Belongs to the term's loop.
+ *
+ * <p>The declared lane begins with the first declared view, at a window that is written once to the
+ * voters. No window leaves its declared views out of the prompt lane before that write, and the
+ * declared lane leaves out whatever the prompt one has. So each view of a window is stored once.
  */
 public final class ViewArchivist {
   private static final long TICK_MS = 500;
+  private static final String DECLARED_LANE = "declared-views";
 
-  private record Writing(SideLog log, RangeLogWriter writer) {}
+  /** Makes the views of published windows. */
+  public interface Source {
+    /** Every view that was confirmed before the window's result. */
+    CompletableFuture<List<View>> viewsFor(long window);
+
+    /** It takes as long as the groups do. */
+    CompletableFuture<ViewSummaries> fold(long window, List<View> views);
+
+    /** Once they are durable. {@code isLast} is false if the declared lane has more to come. */
+    void noteStored(long window, ViewSummaries views, boolean isLast);
+  }
+
+  /** The record at the voters. */
+  record DeclaredLane(long fromWindow) {}
 
   private final Context context;
   private final ResultFeed feed;
   private final ViewArchive views;
-  private final HistoryLog history;
+  private final Documents documents;
   private final OwnerTerm term;
-  private final LongFunction<CompletableFuture<ViewSummaries>> fold;
-  private final BiConsumer<Long, ViewSummaries> onWindow;
-  // Empty until views have begun.
-  private final Map<ViewShelf, Writing> shelves = new EnumMap<>(ViewShelf.class);
+  private final Source source;
+  private @Nullable ViewLaneWriter prompt;
+  private @Nullable ViewLaneWriter declared;
+  private boolean knowsLanes;
   // Empty until the logs have been taken over.
   private volatile Optional<Stored> stored = Optional.empty();
+  private volatile long firstOfTerm = Long.MAX_VALUE;
 
-  /** {@code fold} makes a window's views, and {@code onWindow} gets them once they are durable. */
-  public ViewArchivist(
-      ViewArchive views,
-      OwnerTerm term,
-      LongFunction<CompletableFuture<ViewSummaries>> fold,
-      BiConsumer<Long, ViewSummaries> onWindow) {
+  public ViewArchivist(ViewArchive views, Documents documents, OwnerTerm term, Source source) {
     this.context = views.context;
     this.feed = views.feed;
     this.views = views;
-    this.history = views.archive.history();
+    this.documents = documents;
     this.term = term;
-    this.fold = fold;
-    this.onWindow = onWindow;
+    this.source = source;
   }
 
   /** Thread-safe. */
   public void start() {
-    views.own = this::state;
+    views.progress.own = this::state;
     term.schedule(TICK_MS, () -> term.repeat(TICK_MS, this::advance));
   }
 
@@ -61,19 +78,47 @@ public final class ViewArchivist {
     // In this order, since the feed learns of views before the result that begins them.
     long next = feed.latest() + 1;
     return term.isServing() && feed.viewsFrom() == ResultFeed.NO_VIEWS
-        ? Optional.of(new Stored(next, Map.of()))
+        ? Optional.of(new Stored(next, Map.of(), null))
         : stored.filter(any -> !term.hasEnded());
   }
 
+  /**
+   * How long ago the oldest window ended that has a result, and whose views of this lane are not
+   * stored. Empty once the term has ended. Thread-safe.
+   */
+  public OptionalLong lagMs(ViewLane lane) {
+    long unfolded = state().map(known -> known.unfoldedFrom(lane)).orElse(firstOfTerm);
+    long lagMs = unfolded > feed.latest() ? 0 : context.timeMs() - context.layout().endOf(unfolded);
+    return term.isServing() ? OptionalLong.of(Math.max(0, lagMs)) : OptionalLong.empty();
+  }
+
   private void open() {
-    for (ViewShelf shelf : ViewShelf.values()) {
-      // A range has a fixed index, and may be made again.
-      SideLog log = SideLog.onDemand(context, term, shelf.log, lost -> lost + 1);
-      log.demand();
-      shelves.put(shelf, new Writing(log, new RangeLogWriter(context, term, log)));
-    }
-    term.repeat(feed.expiryPauseMs(), () -> stored.ifPresent(this::trim));
+    firstOfTerm = feed.latest() + 1;
+    prompt =
+        new ViewLaneWriter(
+            views, term, ViewLane.PROMPT, feed.viewsFrom(), this::foldPrompt, this::promptStored);
+    term.repeat(feed.expiryPauseMs(), this::trim);
+    readLanes();
     advanceAtEachResult();
+  }
+
+  private void readLanes() {
+    term.loop()
+        .after(
+            documents.readLatest(DECLARED_LANE),
+            this::learn,
+            failure -> term.schedule(TICK_MS, this::readLanes));
+  }
+
+  private void learn(Documents.Document lane) {
+    if (lane.exists() && declared == null && !term.hasEnded()) {
+      long from = Json.read(lane.bytes(), DeclaredLane.class).fromWindow;
+      declared =
+          new ViewLaneWriter(
+              views, term, ViewLane.DECLARED, from, this::foldDeclared, this::declaredStored);
+    }
+    knowsLanes = true;
+    advance();
   }
 
   private void advanceAtEachResult() {
@@ -89,72 +134,80 @@ public final class ViewArchivist {
     if (!term.isServing() || feed.viewsFrom() == ResultFeed.NO_VIEWS) {
       return;
     }
-    if (shelves.isEmpty()) {
+    if (prompt == null) {
       open();
     }
-    if (stored.isPresent() || shelves.values().stream().allMatch(one -> one.log.isOpen())) {
-      Map<ViewShelf, Long> ends = new EnumMap<>(ViewShelf.class);
-      shelves.forEach((shelf, writing) -> ends.put(shelf, writing.log.end()));
-      Stored now = new Stored(feed.viewsFrom(), ends);
-      stored = Optional.of(now);
-      shelves.forEach((shelf, writing) -> storeNext(shelf, writing, now));
+    ViewLaneWriter first = Objects.requireNonNull(prompt);
+    if (stored.isPresent()
+        || (knowsLanes && first.isOpen() && (declared == null || declared.isOpen()))) {
+      Shelved now = first.shelved();
+      stored =
+          Optional.of(
+              new Stored(now.from(), now.ends(), declared == null ? null : declared.shelved()));
+      first.advanceThrough(feed.latest());
+      if (declared != null) {
+        declared.advanceThrough(now.windowsBelow() - 1);
+      }
     }
   }
 
-  private void storeNext(ViewShelf shelf, Writing writing, Stored now) {
-    if (!writing.writer.isIdle()
-        || !writing.log.isReady()
-        || (shelf == ViewShelf.PERIODS && !history.isKept())) {
-      return;
-    }
-    LoggedRange range = shelf.at(hoursOf(now), writing.log.end());
-    long last = now.from() + range.end() - 1;
-    boolean isWindow = shelf == ViewShelf.WINDOWS;
-    if (last > (isWindow ? feed.latest() : now.windowsBelow() - 1)) {
-      return;
-    }
-    CompletableFuture<ViewSummaries> made =
-        isWindow ? fold.apply(last) : views.fold(List.of(), range.children(), now, all -> all);
-    long maxBytes = LargeSummaries.maxBytes(context.heap());
-    writing.writer.await(
-        made.thenApply(all -> Map.entry(all, all.within(maxBytes).toBytes())),
-        entry ->
-            writing.writer.append(
-                range,
-                entry.getValue(),
-                () -> {
-                  advance();
-                  if (isWindow) {
-                    onWindow.accept(last, entry.getKey());
-                  }
-                }));
+  private boolean isInDeclaredLane(long window) {
+    return declared != null && declared.from() <= window;
   }
 
-  private Hours hoursOf(Stored now) {
-    return new Hours(context.layout().windowMs(), now.from());
+  private CompletableFuture<ViewSummaries> foldPrompt(long window) {
+    return source
+        .viewsFor(window)
+        .thenComposeAsync(
+            all ->
+                source.fold(
+                    window,
+                    isInDeclaredLane(window)
+                        ? all.stream().filter(view -> !view.isDeclared()).toList()
+                        : all),
+            term.loop());
   }
 
-  /** Views last as long as the other summaries, and windows also until their hour is stored. */
-  private void trim(Stored now) {
-    Hours hours = hoursOf(now);
-    long below = feed.summariesTrimmableBelow();
-    if (history.isKept()) {
-      Period next = Period.at(hours, now.ends().getOrDefault(ViewShelf.PERIODS, 0L));
-      below = Math.min(below, next.level() == 0 ? next.from() : next.to() + 1);
+  private CompletableFuture<ViewSummaries> foldDeclared(long window) {
+    Shelved first = stored.orElseThrow().prompt();
+    return source
+        .viewsFor(window)
+        .thenApply(all -> all.stream().filter(View::isDeclared).toList())
+        .thenCompose(
+            wanted ->
+                wanted.isEmpty()
+                    ? completedFuture(wanted)
+                    : views
+                        .logsOf(ViewLane.PROMPT, first, all -> all.only(wanted))
+                        .fold(List.of(), List.of(new Block(window - first.from(), 0)))
+                        .thenApply(there -> wanted.stream().filter(there::lacksWholly).toList()))
+        .thenCompose(
+            wanted ->
+                wanted.isEmpty()
+                    ? completedFuture(ViewSummaries.NONE)
+                    : source.fold(window, wanted));
+  }
+
+  private void promptStored(ViewShelf shelf, long window, ViewSummaries made) {
+    if (shelf == ViewShelf.WINDOWS) {
+      source.noteStored(window, made, !isInDeclaredLane(window));
     }
-    long windows = below - now.from();
-    long hour = hours.hourOf(history.oldestKept(feed.resultsTrimmableBelow()));
-    shelves.forEach(
-        (shelf, writing) -> {
-          long entries =
-              switch (shelf) {
-                case WINDOWS -> windows;
-                case BLOCKS -> Block.countWithin(windows);
-                case PERIODS -> Period.countBefore(hours, hour);
-              };
-          if (entries > 0) {
-            writing.writer.trim(entries);
-          }
-        });
+    advance();
+  }
+
+  private void declaredStored(ViewShelf shelf, long window, ViewSummaries made) {
+    if (shelf == ViewShelf.WINDOWS) {
+      source.noteStored(window, made, true);
+    }
+    advance();
+  }
+
+  private void trim() {
+    if (stored.isPresent()) {
+      Objects.requireNonNull(prompt).trim();
+      if (declared != null) {
+        declared.trim();
+      }
+    }
   }
 }

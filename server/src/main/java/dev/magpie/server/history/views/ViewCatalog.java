@@ -95,7 +95,10 @@ public final class ViewCatalog {
 
   /** Those of the views with these ids that are still defined. */
   CompletableFuture<List<View>> find(List<Long> ids) {
-    return (Lists.transform(knownViews, View::id).equals(ids) ? completedFuture(known) : latest())
+    // So an owner also learns that a view was removed, which no question names.
+    cached();
+    boolean knowsAll = Lists.transform(knownViews, View::id).containsAll(ids);
+    return (knowsAll ? completedFuture(known) : latest())
         .thenApply(all -> viewsOf(all).stream().filter(view -> ids.contains(view.id())).toList());
   }
 

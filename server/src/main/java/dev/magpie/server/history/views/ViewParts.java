@@ -1,46 +1,40 @@
 package dev.magpie.server.history.views;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.contracts.runtime.Loans;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Throttle;
-import dev.magpie.server.group.entry.EntryReader;
-import dev.magpie.server.group.entry.GroupEntry;
-import dev.magpie.server.group.entry.GroupLog;
-import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.server.group.owner.Groups;
 import dev.magpie.server.group.window.GroupViews;
-import dev.magpie.server.result.publish.LargeSummaries;
-import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewRecorder;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Makes the views of a sealed window in the groups that this node runs: from what the owner has
- * recorded, or else from the log. Either way they have the same bytes. Thread-safe.
+ * Makes one lane's views of a sealed window, in the groups that this node runs: from what the owner
+ * has recorded, or else from the log. Thread-safe.
  */
 final class ViewParts {
-  /** A flood of values fills about so much of the built-in view. */
-  private static final long LEAST_REPLAY_BYTES = 12 << 20;
+  /** An owner that hangs must not keep the other groups from their turns. */
+  private static final long OWNER_WAIT_MS = 1000;
 
   /**
-   * One pass over the log replays the windows of so long a time, while they fit so many bytes. A
-   * pass for each short window would wait for its reads about as long as the window lasts.
+   * One pass over the log replays the windows of so long a time. A pass for each short window would
+   * wait for its reads about as long as the window lasts.
    */
   private static final long PASS_MS = 4000;
-
-  private static final long PASS_BYTES = 2 << 20;
 
   private record Made(long from, List<View> views, CompletableFuture<List<ViewSummaries>> parts) {
     boolean has(long window) {
@@ -50,105 +44,118 @@ final class ViewParts {
               && from <= window
               && window < from + parts.join().size();
     }
+
+    long bytesOf(long window) {
+      return parts.isDone() && has(window)
+          ? parts.join().get((int) (window - from)).heapBytes()
+          : 0;
+    }
   }
 
   private final Context context;
+  private final Loop loop;
   private final Groups groups;
-  private final Throttle replays;
-  private final Loans.Line line;
-  private final long replayBytes;
+  private final ViewMemory memory;
+  private final Throttle turns;
   // The last of each group, so that a question which is repeated finds its work under way.
   private final Map<Integer, Made> made = new ConcurrentHashMap<>();
+  private volatile List<Integer> asked = List.of();
 
-  ViewParts(Context context, Groups groups, int threads, Loans loans) {
+  /** The context's executor is the lane's, and has so many threads. */
+  ViewParts(Context context, int threads, Loop loop, Groups groups, ViewMemory memory) {
     this.context = context;
+    this.loop = loop;
     this.groups = groups;
-    long bytes = Math.max(LEAST_REPLAY_BYTES, context.heap().queries());
-    int atOnce = (int) Math.max(1, Math.min(threads, bytes / context.heap().rangeFold()));
-    this.replayBytes = bytes / atOnce;
-    this.line = loans.line(bytes, context.compute());
-    this.replays = new Throttle(atOnce, Layout.MAX_SHARDS, "too many replays", context.compute());
+    this.memory = memory;
+    int atOnce = Math.min(threads, context.heap().viewReplays());
+    this.turns = new Throttle(atOnce, Layout.MAX_SHARDS, "too many replays", context.compute());
   }
 
-  CompletableFuture<ViewSummaries> partOf(int group, long window, List<View> views) {
-    made.values().removeIf(old -> old.from <= window && !old.has(window));
+  /** For each of these groups. The others' parts of this window are taken to have arrived. */
+  List<CompletableFuture<ViewSummaries>> partsOf(List<Integer> own, long window, List<View> views) {
+    asked = own;
+    made.entrySet()
+        .removeIf(
+            old -> {
+              Made last = old.getValue();
+              long next = own.contains(old.getKey()) ? window : window + 1;
+              return last.from <= window && last.parts.isDone() && !last.has(next);
+            });
+    return own.stream().map(group -> partOf(group, window, views)).toList();
+  }
+
+  private CompletableFuture<ViewSummaries> partOf(int group, long window, List<View> views) {
+    Made fresh = new Made(window, views, new CompletableFuture<>());
     Made found =
-        made.compute(
-            group,
-            (same, old) ->
-                old != null && old.has(window) && old.views.equals(views)
-                    ? old
-                    : new Made(window, views, make(group, window, views)));
+        made.merge(
+            group, fresh, (old, next) -> old.has(window) && old.views.equals(views) ? old : next);
+    if (found.equals(fresh)) {
+      Futures.passFailure(
+          turns.run(() -> make(group, window, views)).thenAccept(fresh.parts::complete),
+          fresh.parts);
+    }
     return found.parts.thenApply(parts -> parts.get((int) (window - found.from)));
   }
 
   /** The part of this window, and perhaps those of the next few. */
   private CompletableFuture<List<ViewSummaries>> make(int group, long window, List<View> views) {
-    Layout layout = context.layout();
-    ShardSet shards = ShardSet.range(layout.firstShardOf(group), layout.firstShardOf(group + 1));
-    return groups
-        .viewsOf(group, window, views)
+    long waitingBytes =
+        asked.stream().map(made::get).mapToLong(one -> one == null ? 0 : one.bytesOf(window)).sum();
+    if (waitingBytes > memory.roomBytes() / 2) {
+      return failedFuture(Refusal.overloaded("other parts have yet to be fetched"));
+    }
+    CompletableFuture<GroupViews.Released> released = groups.viewsOf(group, window, views);
+    return Futures.doneOrAfter(released, loop, OWNER_WAIT_MS)
         .thenCompose(
-            found ->
-                found.recorded().isPresent()
-                    ? completedFuture(List.of(found.recorded().get()))
-                    : replays.run(() -> replayAhead(group, window, views, found)))
-        .thenApplyAsync(
-            all ->
-                IntStream.range(0, all.size())
-                    .mapToObj(
-                        i -> all.get(i).summarize(window + i, shards, layout.shards()).only(views))
-                    .toList(),
-            context.compute());
+            waited ->
+                released.isDone()
+                    ? released
+                    : failedFuture(Refusal.unavailable("the group's owner is busy")))
+        .thenCompose(found -> make(group, window, views, found));
   }
 
-  /** A later window's lost entry must not cost this one its part. */
-  private CompletableFuture<List<ViewRecorder>> replayAhead(
-      int group, long window, List<View> views, GroupViews.Released log) {
-    long count = Math.min(log.sealedBelow() - window, PASS_MS / context.layout().windowMs());
-    Supplier<CompletableFuture<List<ViewRecorder>>> alone =
-        () -> replay(group, window, 1, views, log.end());
-    return count <= 1
-        ? alone.get()
-        : replay(group, window, count, views, log.end()).exceptionallyCompose(any -> alone.get());
+  private CompletableFuture<List<ViewSummaries>> make(
+      int group, long window, List<View> views, GroupViews.Released found) {
+    List<View> rest = new ArrayList<>(views);
+    found.recorded().forEach(recorder -> rest.removeAll(recorder.views()));
+    long count =
+        rest.size() < views.size()
+            ? 1
+            : Math.min(found.sealedBelow() - window, PASS_MS / context.layout().windowMs());
+    CompletableFuture<List<ViewSummaries>> parts =
+        count > 1
+            ? completedFuture(Collections.nCopies((int) count, ViewSummaries.NONE))
+            : summarize(group, window, views, found);
+    long end = found.end();
+    for (List<View> some : ViewRecorder.divide(rest, memory.roomBytes())) {
+      parts =
+          parts.thenCompose(
+              before ->
+                  new ViewReplay(context, memory, group, some, end)
+                      .partsFrom(window, before.size())
+                      .thenApply(more -> join(before, more)));
+    }
+    return parts;
   }
 
-  private CompletableFuture<List<ViewRecorder>> replay(
-      int group, long from, long count, List<View> views, long end) {
-    List<ViewRecorder> recorders = new ArrayList<>();
-    Stream.generate(() -> new ViewRecorder(views)).limit(count).forEach(recorders::add);
-    EntryReader reader = new EntryReader();
-    return line.during(
-        loan -> {
-          CompletableFuture<Void> recalled = loan.whenRecalled();
-          return new GroupLog(context, group)
-              .scanWindows(from, from + count - 1, end)
-              .thenCompose(
-                  scan ->
-                      scan.forEach(
-                          entry -> {
-                            recalled.getNow(null);
-                            record(recorders, from, entry, reader.read(entry));
-                            scan.stopAfter(from + recorders.size() - 1);
-                          }))
-              .thenApply(done -> recorders);
-        });
+  private CompletableFuture<List<ViewSummaries>> summarize(
+      int group, long window, List<View> views, GroupViews.Released found) {
+    List<ViewRecorder> recorded = found.recorded();
+    return memory.compute(
+        recorded.stream().mapToLong(ViewRecorder::heapBytes).sum() * ViewMemory.SUMMARIZING,
+        () ->
+            List.of(
+                ViewSummaries.merge(
+                    recorded.stream()
+                        .map(one -> ViewReplay.partOf(one, context.layout(), group, window))
+                        .map(part -> part.only(views))
+                        .toList())));
   }
 
-  /** Gives up the later windows once they are large. */
-  private void record(
-      List<ViewRecorder> recorders, long from, GroupEntry entry, List<LoggedBatch> batches) {
-    long last = Math.min(entry.reached(), from + recorders.size() - 1);
-    for (long w = Math.max(from, entry.open().oldest()); w <= last; w++) {
-      GroupViews.record(
-          recorders.get((int) (w - from)), context.layout(), w, entry.open(), batches);
-    }
-    while (recorders.size() > 1
-        && recorders.stream().mapToLong(ViewRecorder::heapBytes).sum() > PASS_BYTES) {
-      recorders.remove(recorders.size() - 1);
-    }
-    if (recorders.get(0).heapBytes() > replayBytes) {
-      throw LargeSummaries.beyondHeap();
-    }
+  /** Of different views, window by window, as far as the second goes. */
+  private static List<ViewSummaries> join(List<ViewSummaries> some, List<ViewSummaries> others) {
+    return IntStream.range(0, others.size())
+        .mapToObj(i -> ViewSummaries.merge(List.of(some.get(i), others.get(i))))
+        .toList();
   }
 }

@@ -10,14 +10,19 @@ import dev.magpie.server.group.owner.Groups;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.rollup.ViewArchive;
 import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.history.rollup.ViewLane;
 import dev.magpie.server.result.baseline.LabelBaseline;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import dev.magpie.summary.view.WindowRows;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in the views. Nothing is folded or stored until a result has had a labelled event,
@@ -26,28 +31,41 @@ import java.util.concurrent.Executor;
 public final class Views {
   private static final long WATCH_PAUSE_MS = 1000;
 
+  /** Decoded for judging, views take about so many times their bytes. */
+  private static final int DECODED_BYTES = 12;
+
   private final Context context;
+  private final Documents documents;
   private final ResultFeed feed;
   private final ViewCatalog catalog;
   private final ViewFold fold;
   private final ViewArchive archive;
+  private volatile @Nullable ViewArchivist archivist;
 
-  /** The context's executor has so many threads, and gives way to results. */
+  /** The context's executor is for readers. It and the views' own threads give way to results. */
   public Views(
       Context context,
-      int threads,
+      ViewThreads threads,
       Documents documents,
       Loop loop,
       ResultFeed feed,
       Groups groups,
       Rollups rollups,
       Loans loans) {
-    this.context = context;
+    this.context = context.withCompute(threads.declared());
+    this.documents = documents;
     this.feed = feed;
     this.catalog = new ViewCatalog(documents, loop);
-    ViewParts parts = new ViewParts(context, groups, threads, loans);
-    this.fold = new ViewFold(context, loop, feed, groups, catalog, parts);
+    Map<ViewLane, ViewRelay> relays = new EnumMap<>(ViewLane.class);
+    for (ViewLane lane : ViewLane.values()) {
+      Context own = lane == ViewLane.PROMPT ? context.withCompute(threads.prompt()) : this.context;
+      ViewMemory memory = new ViewMemory(own, loans);
+      ViewParts parts = new ViewParts(own, threads.count(), loop, groups, memory);
+      relays.put(lane, new ViewRelay(own, loop, groups, parts, memory));
+    }
+    this.fold = new ViewFold(context, feed, catalog, relays::get);
     this.archive = rollups.views();
+    archive.mergeDeclaredViewsOn(context.compute());
     groups.recordViews(catalog::knownViews);
     feed.lookForViewsBy(() -> catalog.latest().thenRun(this::wantDefinedViews));
   }
@@ -58,26 +76,57 @@ public final class Views {
 
   /** See {@link ViewArchive#summaryOf}. */
   public CompletableFuture<ViewSummaries> summaryOf(long from, long to, List<View> views) {
-    return archive.summaryOf(from, to, all -> all.only(views));
+    return archive.summaryOf(from, to, views);
+  }
+
+  /** See {@link ViewArchivist#lagMs}. Only the publisher knows it. */
+  public OptionalLong lagMs(ViewLane lane) {
+    ViewArchivist last = archivist;
+    return last == null ? OptionalLong.empty() : last.lagMs(lane);
   }
 
   /** Folds and stores views, and has them judged, for as long as this node is the publisher. */
   public void accompany(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
-    Executor inTurn = MoreExecutors.newSequentialExecutor(context.compute());
-    fold.reset();
     term.schedule(WATCH_PAUSE_MS, () -> term.repeat(WATCH_PAUSE_MS, this::watchForDefinitions));
-    new ViewArchivist(
-            archive,
-            term,
-            window -> fold.fold(window, term),
-            (window, views) ->
-                labels.thenAccept(
-                    usual ->
-                        inTurn.execute(
-                            () ->
-                                usual.observe(
-                                    window, WindowRows.of(views, window, catalog.knownViews())))))
-        .start();
+    ViewArchivist next = new ViewArchivist(archive, documents, term, new Folding(term, labels));
+    next.start();
+    archivist = next;
+  }
+
+  private final class Folding implements ViewArchivist.Source {
+    private final OwnerTerm term;
+    private final LabelFindings findings;
+
+    Folding(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
+      Executor inTurn = MoreExecutors.newSequentialExecutor(context.compute());
+      this.term = term;
+      this.findings =
+          new LabelFindings(
+              context.layout().windowMs(),
+              (window, views) ->
+                  labels.thenAccept(usual -> inTurn.execute(() -> judge(usual, window, views))));
+    }
+
+    private void judge(LabelBaseline usual, long window, ViewSummaries stored) {
+      List<View> views = catalog.knownViews().stream().filter(it -> !it.isObjective()).toList();
+      long maxBytes = context.heap().roomForViews() / DECODED_BYTES;
+      usual.observe(window, WindowRows.of(stored.only(views).within(maxBytes), window, views));
+    }
+
+    @Override
+    public CompletableFuture<List<View>> viewsFor(long window) {
+      return fold.viewsFor(window);
+    }
+
+    @Override
+    public CompletableFuture<ViewSummaries> fold(long window, List<View> views) {
+      return fold.fold(window, views, term);
+    }
+
+    @Override
+    public void noteStored(long window, ViewSummaries views, boolean isLast) {
+      findings.add(window, views, isLast);
+    }
   }
 
   private void watchForDefinitions() {

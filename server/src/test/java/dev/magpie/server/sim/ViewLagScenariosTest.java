@@ -1,0 +1,174 @@
+package dev.magpie.server.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Labels;
+import dev.magpie.server.Context;
+import dev.magpie.server.api.metrics.Page;
+import dev.magpie.server.api.metrics.SloCounters;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.history.rollup.ViewLane;
+import dev.magpie.server.node.Core;
+import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewSummaries;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Views may be late or wide, but lack nothing whose events are saved. */
+@Tag("slow")
+class ViewLagScenariosTest {
+  @Test
+  void noWaitIsSoLongThatAWindowIsGivenUp() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 2000));
+    ViewJudge judge = withViews(world);
+
+    dropFolds(world, ask -> true);
+    world.scheduler.runFor(130_000);
+    assertThat(lagMs(world, ViewLane.PROMPT)).isBetween(125_000L, 132_000L);
+    dropFolds(world, ask -> false);
+
+    judge.demandAll();
+    assertThat(lagMs(world, ViewLane.DECLARED)).isLessThan(4000);
+  }
+
+  @Test
+  void aLongPauseOfAllNodesInTheMidstOfAFoldCostsNoWindow() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 2000));
+    ViewJudge judge = withViews(world);
+
+    dropFolds(world, ask -> true);
+    world.scheduler.runFor(3000);
+    world.hosts.forEach(host -> host.paused.lastFor(65_000));
+    world.scheduler.runFor(80_000);
+    dropFolds(world, ask -> false);
+
+    judge.demandAll();
+  }
+
+  @Test
+  void objectivesAndLabelsDoNotWaitForADeclaredView() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
+    ViewJudge judge = withViews(world);
+    View declared = judge.asked(View::isDeclared).get(0).view();
+
+    dropFolds(world, ask -> ask.contains(String.valueOf(declared.id())));
+    long stuckBy = world.model.latest() + 2;
+    world.scheduler.runFor(20_000);
+    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 0);
+    world.scheduler.runFor(10_000);
+
+    long latest = world.model.latest();
+    for (ViewJudge.Asked one : judge.asked(view -> !view.isDeclared())) {
+      judge.demand(one, world.model.firstWindow, latest, answer -> {});
+    }
+    List<ViewSummaries> read = new ArrayList<>();
+    publisher(world).views().summaryOf(stuckBy, latest, List.of(declared)).thenAccept(read::add);
+    world.scheduler.runFor(4000);
+    assertThat(read.get(0).unfoldedFrom(declared)).isBetween(stuckBy - 3, stuckBy);
+    assertThat(lagMs(world, ViewLane.PROMPT)).isLessThan(2000);
+    assertThat(lagMs(world, ViewLane.DECLARED)).isGreaterThan(30_000);
+
+    dropFolds(world, ask -> false);
+    judge.demandAll();
+  }
+
+  @Test
+  void anObjectivesCountersTakeEachWindowOnceHoweverLate() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
+    withViews(world);
+    Core core = publisher(world);
+    SloCounters counters = new SloCounters(core::views);
+    long first = core.feed().latest();
+
+    dropFolds(world, ask -> true);
+    for (int scrape = 0; scrape < 12; scrape++) {
+      counters.catchUp(world.model.firstWindow, core.feed().latest());
+      world.scheduler.runFor(3000);
+      dropFolds(world, scrape < 5 ? ask -> true : ask -> false);
+    }
+    long last = core.feed().latest() - 1;
+    counters.catchUp(world.model.firstWindow, last);
+    world.scheduler.runFor(3000);
+
+    Page page = new Page();
+    counters.writeTo(page);
+    long events = LongStream.rangeClosed(first, last).map(w -> world.model.savedIn(w).size()).sum();
+    assertThat(events).isPositive();
+    assertThat(new String(page.toBytes(), UTF_8))
+        .contains("magpie_slo_events_total{name=\"quick\"} " + (double) events + "\n");
+  }
+
+  @Test
+  void manyWideViewsOnASmallHeapCostNoViewAWindow() {
+    Seeds.silenceNodes();
+    Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.keepingEvents(1, 10_000));
+    world.hosts.get(0).heap = new HeapShares(120 << 20);
+    world.hosts.forEach(world::start);
+    world.addSource(200, 0);
+    world.demandRecovery();
+    ViewJudge judge = new ViewJudge(world);
+    judge.defineViews();
+    for (String other : List.of("endpoint", "status", "region", "merchant", "a", "b")) {
+      judge.define(ViewJudge.viewBy("request_id", other));
+    }
+    world.scheduler.runFor(21_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = world.scheduler.timeOfDayMs();
+    Source source = new Source(world, "ids", "t", 0);
+    world.sources.add(source);
+    source.backOffFor(60_000);
+
+    for (int batch = 0; batch < 15; batch++) {
+      source.send(
+          IntStream.range(1000 * batch, 1000 * batch + 1000)
+              .mapToObj(id -> withId(id, nowMs))
+              .toList());
+      world.scheduler.runFor(300);
+    }
+    Scenario.assertCompleteFor(world, 10_000, Scenario.PROMPT_MS);
+
+    judge.demandAll();
+  }
+
+  static Event withId(int id, long timeMs) {
+    Event event = ViewJudge.described(new Event(timeMs, "m1", "eu", 1000 + id));
+    Map<String, String> labels = new HashMap<>(event.labels().asMap());
+    labels.put("request_id", "req-" + id);
+    return event.describedBy(Labels.of(labels), null);
+  }
+
+  private static ViewJudge withViews(Simulation world) {
+    ViewJudge judge = new ViewJudge(world);
+    world.sources.forEach(Source::sendLabels);
+    judge.defineViews();
+    world.scheduler.runFor(8000);
+    return judge;
+  }
+
+  /** By the request's text, which has the ids of its views. */
+  private static void dropFolds(Simulation world, Predicate<String> which) {
+    world.hosts.forEach(
+        host ->
+            host.dropsRequests =
+                ask ->
+                    ask.getClass().getName().endsWith("ViewFold$Gather")
+                        && which.test(ask.toString()));
+  }
+
+  private static Core publisher(Simulation world) {
+    return Objects.requireNonNull(world.ownerOf(Context.RESULTS_LOG).core());
+  }
+
+  private static long lagMs(Simulation world, ViewLane lane) {
+    return publisher(world).views().lagMs(lane).orElseThrow();
+  }
+}
