@@ -43,5 +43,8 @@ public final class Version {
   /** A group remembers the processes that nest server spans without flags. */
   public static final int NESTING_SINCE = 12;
 
+  /** Declared views are stored in logs of their own. */
+  public static final int VIEW_LANES_SINCE = 12;
+
   private Version() {}
 }

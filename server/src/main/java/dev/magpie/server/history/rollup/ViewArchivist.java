@@ -1,8 +1,11 @@
 package dev.magpie.server.history.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -158,6 +161,7 @@ public final class ViewArchivist {
   private CompletableFuture<ViewSummaries> foldPrompt(long window) {
     return source
         .viewsFor(window)
+        .thenComposeAsync(all -> beginDeclaredLane(window, all).thenApply(done -> all), term.loop())
         .thenComposeAsync(
             all ->
                 source.fold(
@@ -166,6 +170,20 @@ public final class ViewArchivist {
                         ? all.stream().filter(view -> !view.isDeclared()).toList()
                         : all),
             term.loop());
+  }
+
+  private CompletableFuture<?> beginDeclaredLane(long window, List<View> all) {
+    if (declared != null
+        || ViewLane.of(all) == ViewLane.PROMPT
+        || context.format() < Version.VIEW_LANES_SINCE) {
+      return completedFuture(null);
+    }
+    return term.hasEnded()
+        ? failedFuture(Refusal.unavailable("the publisher has changed"))
+        : documents
+            .write(DECLARED_LANE, Json.toBytes(new DeclaredLane(window)), Documents.ABSENT)
+            .thenCompose(written -> documents.read(DECLARED_LANE))
+            .thenAcceptAsync(this::learn, term.loop());
   }
 
   private CompletableFuture<ViewSummaries> foldDeclared(long window) {
