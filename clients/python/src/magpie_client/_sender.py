@@ -246,13 +246,13 @@ class Sender:
             self.log.warn("may have dated events too early: by up to %d ms, since the host's clock stood still or was set", doubt_ms)
         self._last_clock = self._dating.later = self._link.clock
         self._dating = Dating(self._last_clock)
-        self._nodes.greeted(self._link.greeting.nodes)
         self._advanced_at_ms = self._cut_at_ms = now_ms()
         if not self.outbox.sent:
             self._trouble_since_ms = None
 
     def _take_greeting(self, greeting: _wire.Greeting) -> None:
         self._pin.check(greeting)
+        self._nodes.greeted(greeting.nodes)
         self._sends_coded = greeting.takes_coded
 
     def _disconnect(self) -> None:

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeBook {
   private static final long FIRST_SHUN_MS = 4_000;
   private static final long MAX_SHUN_MS = 64_000;
+  private static final int MOST_LEARNT = 64;
 
   private record Failure(long atMs, long shunMs) {}
 
@@ -30,6 +31,11 @@ final class NodeBook {
   /** Replaces what was learnt before. The given nodes are never forgotten. */
   void learn(List<String> urls) {
     known = Stream.concat(given.stream(), urls.stream()).distinct().toList();
+  }
+
+  /** Keeps the most recent of what was learnt before. */
+  void learnMore(List<String> urls) {
+    learn(Stream.concat(urls.stream(), known.stream()).distinct().limit(MOST_LEARNT).toList());
   }
 
   /** The first of these, if any, is tried before all others. */

@@ -162,6 +162,7 @@ final class Route {
           closeSpare();
         }
         takesQuestions = greeting.form() >= Batch.CODED_FORM;
+        nodes.learnMore(discover ? greeting.nodes() : List.of());
         // Now that it knows the source, it names the next owner of its group first.
         nodes.prefer(discover ? greeting.nodes() : List.of());
       }

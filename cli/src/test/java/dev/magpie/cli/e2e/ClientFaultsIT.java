@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.cli.e2e.ClientProcess.Counts;
 import dev.magpie.cli.e2e.ClientProcess.Language;
 import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.Event;
 import dev.magpie.server.security.Scope;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The part of the conformance suite in which all clients send to one real, secured cluster while
@@ -70,6 +73,45 @@ class ClientFaultsIT {
       clients.keySet().forEach(language -> assertEachOnce(language, replay));
     } finally {
       clients.values().forEach(ClientProcess::close);
+    }
+  }
+
+  /** Each group's sources go to all nodes, so no hint about an owner leads the clients on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clientsOutliveAllNodesThatTheyFirstKnew(boolean drains) throws Exception {
+    try (Rig rig = Rig.withOneVoter(3, 256)) {
+      rig.assignRoles("voter storage shard api", "ingest api", "ingest api");
+      for (LocalNode node : rig.cluster.nodes()) {
+        Rig.edit(node, toml -> toml.replaceFirst("(?m)^copies = .*$", "copies = 1"));
+      }
+      rig.node(1).start();
+      rig.node(2).start();
+      for (Language language : Language.values()) {
+        clients.put(language, new ClientProcess(language, rig.node(2).url().toString()));
+      }
+      saveOneEach(1);
+
+      rig.cluster.start();
+      eventually(() -> assertThat(rig.node(2).api().status().nodes()).hasSize(3));
+      if (drains) {
+        Cli.ok("drain", "n2", "--url", rig.node(1).url());
+        rig.node(2).stop();
+      } else {
+        saveOneEach(2);
+        rig.node(2).kill();
+      }
+
+      saveOneEach(drains ? 2 : 3);
+    } finally {
+      clients.values().forEach(ClientProcess::close);
+    }
+  }
+
+  private void saveOneEach(long inAll) throws Exception {
+    for (ClientProcess client : clients.values()) {
+      assertThat(client.record("m", "eu", 1, false)).isTrue();
+      eventually(() -> assertThat(client.flush()).isEqualTo(Counts.onlySaved(inAll)));
     }
   }
 

@@ -50,9 +50,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UpgradeIT {
   private static final int FIXTURES_FIRST_PORT = 7401;
   private static final Pattern FIXTURES_PORT = Pattern.compile("\\b74[01]\\d\\b");
-  private static final ClusterSettings SETTINGS =
-      new ClusterSettings(
-          Layout.of(1000, 8, 2), "auto", "auto", 300, Durations.FOREVER_MS, Durations.FOREVER_MS);
+
+  /** Since 0.6.0 each source goes to one group, which lists of names need. */
+  private static ClusterSettings settingsOf(String fixture) {
+    Layout layout = fixture.startsWith("0.6") ? new Layout(1000, 8, 2, 2) : Layout.of(1000, 8, 2);
+    long forever = Durations.FOREVER_MS;
+    return new ClusterSettings(layout, "auto", "auto", 300, forever, forever);
+  }
 
   record Saved(byte[] batch, Receipt receipt) {}
 
@@ -64,6 +68,7 @@ class UpgradeIT {
    * @param answers by path, to questions that the history answers. Since 0.5.0, like the next two
    * @param exports of nested spans, each of which has been answered
    * @param held the event of a span that was acknowledged, but still held for its outer span
+   * @param ofViews by path, the answers of views and objectives. Since 0.6.0
    */
   record Facts(
       List<Saved> saved,
@@ -77,7 +82,8 @@ class UpgradeIT {
       long stoppedMs,
       @Nullable Map<String, JsonNode> answers,
       @Nullable List<String> exports,
-      @Nullable Event held) {}
+      @Nullable Event held,
+      @Nullable Map<String, JsonNode> ofViews) {}
 
   @ParameterizedTest
   @CsvSource({
@@ -87,11 +93,13 @@ class UpgradeIT {
     "0.4.0/cluster, 9, true",
     "0.5.0/direct, 10, false",
     "0.5.0/direct, 10, true",
-    "0.5.0/bookkeeper, 10, true"
+    "0.5.0/bookkeeper, 10, true",
+    "0.6.0/direct, 11, false",
+    "0.6.0/direct, 11, true"
   })
   void everyEventResultSummarySessionAndTokenIsKept(String fixture, int format, boolean finalized)
       throws Exception {
-    try (Rig rig = new Rig(3, SETTINGS)) {
+    try (Rig rig = new Rig(3, settingsOf(fixture))) {
       Facts facts = unpackInto(rig, fixture);
       for (Saved saved : facts.saved()) {
         Batch batch = Batch.parse(saved.batch());
@@ -142,6 +150,7 @@ class UpgradeIT {
       rig.awaitPublished(last);
 
       assertServesItsPast(rig, facts);
+      assertAnswers(rig, requireNonNullElse(facts.ofViews(), Map.of()));
       for (long window = facts.results().firstKey(); window <= last; window++) {
         rig.auditReplay(window);
         rig.auditResult(window);
@@ -153,9 +162,10 @@ class UpgradeIT {
 
   @Test
   void aBackupOf050Restores(@TempDir Path old) throws Exception {
-    Fixtures.unzip("0.5.0/direct", old);
+    String fixture = "0.5.0/direct";
+    Fixtures.unzip(fixture, old);
     Facts facts = Json.read(Files.readAllBytes(old.resolve("facts.json")), Facts.class);
-    try (Rig rig = new Rig(1, SETTINGS)) {
+    try (Rig rig = new Rig(1, settingsOf(fixture))) {
       rig.cluster.start();
 
       Cli.ok("restore", "--from", old.resolve("backup"), "--url", rig.node(1).url());
@@ -220,6 +230,10 @@ class UpgradeIT {
     Map<String, JsonNode> answers = new HashMap<>(requireNonNullElse(facts.answers(), Map.of()));
     String range = "?from=" + facts.results().firstKey() + "&to=" + facts.results().lastKey();
     answers.put("/v1/rollup" + range, facts.rollup());
+    assertAnswers(rig, answers);
+  }
+
+  private static void assertAnswers(Rig rig, Map<String, JsonNode> answers) throws Exception {
     for (Map.Entry<String, JsonNode> answer : answers.entrySet()) {
       byte[] now = rig.readers().read(node -> node.get(answer.getKey()));
       assertHasAllOf(answer.getKey(), Json.MAPPER.readTree(now), answer.getValue());
@@ -265,14 +279,21 @@ class UpgradeIT {
               assertThat(greeting.text()).isEqualTo(clusterId);
               out.writeInt(bytes.length);
               out.write(bytes);
-              rig.receipts.add(batch.id(), batch.events(), receiptIn(read(socket), batch));
+              rig.receipts.add(batch.id(), batch.events(), receiptIn(socket, batch));
             }
           });
     }
   }
 
-  private static Receipt receiptIn(ByteSource reply, Batch batch) {
-    assertThat(reply.unsigned()).as("a receipt").isOne();
+  private static Receipt receiptIn(Socket socket, Batch batch) throws IOException {
+    ByteSource reply = read(socket);
+    long kind = reply.unsigned();
+    // A sender of form 6 is greeted again, with the node that would take its group over.
+    if (kind == 0 && batch.coded() != null) {
+      reply = read(socket);
+      kind = reply.unsigned();
+    }
+    assertThat(kind).as("a receipt").isOne();
     assertThat(reply.signed()).isEqualTo(batch.id().sequence());
     assertThat(reply.text()).isEmpty();
     int saved = (int) reply.unsigned();

@@ -128,6 +128,9 @@ public interface Backend {
   /** The URLs of the live nodes that take events, from memory. */
   List<String> ingestUrls();
 
+  /** Rises when connected clients should be told those again. It never refuses. */
+  long ingestEdition();
+
   /** The URL of the node that owns all of this source's shards, if that is one other node. */
   @Nullable String betterNodeFor(String source);
 

@@ -1,5 +1,7 @@
 package dev.magpie.server.ingest;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.ClusterView;
@@ -8,6 +10,7 @@ import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +19,31 @@ import org.jspecify.annotations.Nullable;
  * The ingest nodes that are up and stay, in an order that all nodes share.
  *
  * @param view from which they were taken
+ * @param edition rises when a node comes or begins to leave, which connected clients must learn. It
+ *     stays when one fails, since that is no time for more work
  */
-public record IngestNodes(ClusterView view, List<Member> nodes) {
+public record IngestNodes(ClusterView view, List<Member> nodes, long edition) {
   static IngestNodes of(ClusterView view) {
-    return new IngestNodes(
-        view,
-        view.members().values().stream()
-            .filter(
-                node ->
-                    node.has(Role.INGEST) && view.stays(node) && view.present().contains(node.id()))
-            .sorted(Comparator.comparingInt(node -> Crowd.scatter(node.id())))
-            .toList());
+    return new IngestNodes(view, nodesIn(view), 0);
+  }
+
+  IngestNodes in(ClusterView next) {
+    List<Member> now = nodesIn(next);
+    Set<String> known = nodes.stream().map(Member::url).collect(toSet());
+    boolean isNews =
+        now.stream().anyMatch(node -> !known.contains(node.url()))
+            || nodes.stream()
+                .map(node -> next.members().get(node.id()))
+                .anyMatch(node -> node == null || !next.stays(node));
+    return new IngestNodes(next, now, edition + (isNews ? 1 : 0));
+  }
+
+  private static List<Member> nodesIn(ClusterView view) {
+    return view.members().values().stream()
+        .filter(
+            node -> node.has(Role.INGEST) && view.stays(node) && view.present().contains(node.id()))
+        .sorted(Comparator.comparingInt(node -> Crowd.scatter(node.id())))
+        .toList();
   }
 
   /** A client needs a few to turn to, not the whole crowd. Each number gives another few. */

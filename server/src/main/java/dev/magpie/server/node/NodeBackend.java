@@ -255,6 +255,12 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public long ingestEdition() {
+    Joined parts = partsIfJoined();
+    return parts == null ? 0 : parts.core().ingest().ingestNodes().edition();
+  }
+
+  @Override
   public CompletableFuture<Published> published() {
     return feed()
         .confirmedLatest()

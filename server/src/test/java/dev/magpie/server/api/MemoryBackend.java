@@ -66,6 +66,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   final AtomicInteger resultReads = new AtomicInteger();
   final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
   volatile long generation;
+  volatile long ingestEdition;
   volatile @Nullable String nextNode;
 
   volatile Function<Batch, CompletableFuture<Receipt>> saver =
@@ -225,6 +226,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public NameList listFor(String source, String audience) {
     return NameList.NONE;
+  }
+
+  @Override
+  public long ingestEdition() {
+    return ingestEdition;
   }
 
   @Override
