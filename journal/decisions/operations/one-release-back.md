@@ -1,6 +1,6 @@
 # Only the last release runs beside this one
 
-Status: in force. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
+Status: in force, and [moved on by one release](format-12.md). Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Each server span is judged alone
 
-Status: in force. One event is one server span that names a merchant, judged by that span alone, and nested spans are no longer paired.
+Status: in force. One event is one server span that names a merchant, judged by that span alone, and nested spans are no longer paired. [A source that nests without flags is remembered](sources-that-nest.md).
 
 ## The problem
 
