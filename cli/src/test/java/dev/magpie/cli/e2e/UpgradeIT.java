@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultiset;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.Batch;
@@ -101,9 +102,11 @@ class UpgradeIT {
       throws Exception {
     try (Rig rig = new Rig(3, settingsOf(fixture))) {
       Facts facts = unpackInto(rig, fixture);
+      List<Event> labelled = new ArrayList<>();
       for (Saved saved : facts.saved()) {
         Batch batch = Batch.parse(saved.batch());
-        rig.receipts.add(batch.id(), batch.events(), saved.receipt());
+        rig.receipts.add(batch.id(), batch.spelt().events(), saved.receipt());
+        batch.events().stream().filter(event -> event.amount() != null).forEach(labelled::add);
       }
       for (LocalNode node : rig.cluster.nodes()) {
         assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(format);
@@ -155,6 +158,10 @@ class UpgradeIT {
         rig.auditReplay(window);
         rig.auditResult(window);
       }
+      String replay = "/v1/replay?format=json&from=" + facts.results().firstKey() + "&to=" + last;
+      List<Event> replayed = new ArrayList<>(LabelsIT.inJson(LabelsIT.get(rig, replay)));
+      replayed.removeIf(event -> event.amount() == null);
+      assertThat(HashMultiset.create(replayed)).isEqualTo(HashMultiset.create(labelled));
       new QueryAudit(rig, facts.results().firstKey(), last).checkFilters();
       assertHasAllOf("regions", Json.MAPPER.readTree(api.get("/v1/regions")), facts.regions());
     }
