@@ -225,6 +225,7 @@ class VerifyCommandTest {
             1,
             missing,
             List.of(),
+            List.of(),
             0,
             0,
             0,

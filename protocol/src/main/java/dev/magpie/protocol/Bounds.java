@@ -12,8 +12,7 @@ public record Bounds(long lower, long upper) {
     return lower <= count && count <= upper;
   }
 
-  /** For so many further events, each of which may belong here. */
-  public Bounds orMore(long events) {
-    return new Bounds(lower, upper + events);
+  public boolean agree() {
+    return lower == upper;
   }
 }

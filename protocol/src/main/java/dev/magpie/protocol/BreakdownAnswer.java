@@ -2,6 +2,8 @@ package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The events of a range that pass a filter, split by up to three keys. The range is described as in
  * a {@link Rollup}. An event that has none of the keys is left out, unless there are no keys.
  *
+ * @param foreignEvents at most so many of its events count in the range, and belong to another time
  * @param view the one that gave the answer, or null if the saved events did
  * @param advice if some of the events have expired: the view that would have kept them
  * @param events all rows together, listed or not, have at least so many, and at most {@code
@@ -33,8 +36,11 @@ public record BreakdownAnswer(
     long windows,
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rollup.Windows> lateHiddenIn,
     long lateEvents,
     boolean lateEventsExact,
+    long foreignEvents,
     long sampledEvents,
     @Nullable String view,
     @Nullable String advice,
@@ -42,7 +48,8 @@ public record BreakdownAnswer(
     long events,
     long eventsUpper,
     List<Row> rows,
-    long unlistedUpper) {
+    long unlistedUpper)
+    implements RangeAnswer {
 
   /**
    * The events that have the same values.
@@ -57,14 +64,19 @@ public record BreakdownAnswer(
       List<WindowResult.Percentile> percentiles,
       List<Amounts> amounts,
       @JsonFormat(shape = JsonFormat.Shape.STRING) BigInteger unlistedUnitUpper) {
-    Row orMore(long more) {
+    Row within(RangeFacts range) {
       return new Row(
           labels,
-          events.orMore(more),
-          failedEvents.orMore(more),
+          range.withLate(events),
+          range.withLate(failedEvents),
           percentiles,
-          amounts,
-          unlistedUnitUpper);
+          amounts.stream()
+              .map(
+                  one ->
+                      new Amounts(
+                          one.unit(), range.withLate(one.sum()), range.withLate(one.failedSum())))
+              .toList(),
+          range.withLate(new Amounts.Sum(BigInteger.ZERO, unlistedUnitUpper)).upper());
     }
   }
 
@@ -84,10 +96,10 @@ public record BreakdownAnswer(
     }
   }
 
-  /** Every upper bound of events also covers those that the range calls uncounted. */
+  /** Gives every count and sum the bounds that the range allows. */
   public static BreakdownAnswer of(
       RangeFacts range, @Nullable String view, @Nullable String advice, Table table) {
-    long more = range.uncountedEvents();
+    Bounds events = range.withLate(table.events);
     return new BreakdownAnswer(
         range.from(),
         range.to(),
@@ -97,16 +109,18 @@ public record BreakdownAnswer(
         range.windows(),
         range.missing(),
         range.cutShort(),
+        range.lateHiddenIn(),
         range.lateEvents(),
         range.lateEventsExact(),
+        Math.min(table.events.upper(), range.foreignEvents()),
         range.sampledEvents(),
         view,
         advice,
         table.by,
-        table.events.lower(),
-        table.events.upper() + more,
-        table.rows.stream().map(row -> row.orMore(more)).toList(),
-        table.unlistedUpper + more);
+        events.lower(),
+        events.upper(),
+        table.rows.stream().map(row -> row.within(range)).toList(),
+        range.withLate(new Bounds(0, table.unlistedUpper)).upper());
   }
 
   /** Such as {@code p99.9}. */
@@ -156,9 +170,5 @@ public record BreakdownAnswer(
   /** Each with a comma after it. */
   private static String cells(Object... values) {
     return Stream.of(values).map(value -> value + ",").collect(Collectors.joining());
-  }
-
-  public Lacks lacks() {
-    return new Lacks(missing, cutShort);
   }
 }

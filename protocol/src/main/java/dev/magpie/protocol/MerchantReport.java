@@ -1,5 +1,8 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -12,6 +15,8 @@ import java.util.regex.Pattern;
 public record MerchantReport(
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rollup.Windows> lateHiddenIn,
     long lateEvents,
     boolean lateEventsExact,
     List<Point> points) {
@@ -19,10 +24,13 @@ public record MerchantReport(
   /**
    * A step, or a time that is left out, which has no counts.
    *
-   * @param status {@code complete}, {@code partial}, {@code cut_short} or {@code sampled}; or the
-   *     reason for which the time is left out
+   * @param status see {@link Lacks#word}; or {@link #REDATED}; or the reason for which the time is
+   *     left out
    */
   public record Point(long startMs, long endMs, String status, List<Count> counts) {}
+
+  /** A step that is complete, but where over 1% of a row's events may belong to another time. */
+  public static final String REDATED = "redated";
 
   /** The true count lies in {@code [lower, upper]}. */
   public record Count(String merchant, long lower, long upper) {}

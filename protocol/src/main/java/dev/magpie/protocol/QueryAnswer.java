@@ -1,5 +1,8 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -17,6 +20,8 @@ public record QueryAnswer(
     long windows,
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rollup.Windows> lateHiddenIn,
     long events,
     long redatedEvents,
     long lateEvents,
@@ -29,7 +34,7 @@ public record QueryAnswer(
     long unlistedSourceUpper,
     List<WindowResult.Region> regions,
     Rollup.AllRegions allRegions)
-    implements Claims {
+    implements Claims, RangeAnswer {
 
   /** {@code certain} proves that fewer than 100 other sources have a larger true count. */
   public record Source(String source, long count, long lower, long upper, boolean certain) {}

@@ -2,24 +2,29 @@ package dev.magpie.protocol;
 
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What any answer about some windows must say of them, whatever it counts. The fields are as in a
- * {@link Rollup}.
+ * The doubt of some windows, whatever is counted in them. It is worked out once, and every answer
+ * takes its gaps, marks and bounds from here. The fields that a {@link Rollup} has mean the same.
  *
- * @param uncountedEvents at most so many events that the question may be about have their own time
- *     in these windows, and count after them
- * @param doubtfulEvents those that may tell of the same request as another
+ * <p>The counts of events are upper bounds, for those that the question may be about. An event that
+ * has both its own time and its window within these windows is in none of them.
+ *
+ * @param uncountedEvents they have their own time in these windows, and count after them
+ * @param earlyEvents likewise, and count before them
+ * @param foreignEvents they count in these windows, and have their own time outside them
+ * @param doubtfulEvents they may tell of the same request as another
+ * @param bounded whether those counts cover all that {@code cutShort} and {@code lateHiddenIn}
+ *     stand for
  */
 public record RangeFacts(
     long from,
@@ -28,11 +33,21 @@ public record RangeFacts(
     long endMs,
     List<Missing> missing,
     List<Windows> cutShort,
+    List<Windows> lateHiddenIn,
     long lateEvents,
     boolean lateEventsExact,
     long uncountedEvents,
+    long earlyEvents,
+    long foreignEvents,
     long sampledEvents,
-    long doubtfulEvents) {
+    long doubtfulEvents,
+    boolean bounded)
+    implements RangeAnswer {
+
+  /** A node of 0.6 leaves out what it does not know, so its facts are not {@code bounded}. */
+  public RangeFacts {
+    lateHiddenIn = Objects.requireNonNullElse(lateHiddenIn, List.of());
+  }
 
   /**
    * A range and its steps.
@@ -40,7 +55,47 @@ public record RangeFacts(
    * @param step the windows in a point. The first and the last point may have fewer
    * @param points in order, of the windows that are kept
    */
-  public record Stepped(RangeFacts whole, long step, List<RangeFacts> points) {}
+  public record Stepped(RangeFacts whole, long step, List<RangeFacts> points) {
+    /** The whole, with only those gaps that lie in no point. */
+    public RangeFacts outsidePoints() {
+      long first = points.isEmpty() ? whole.to + 1 : points.get(0).from;
+      long last = points.isEmpty() ? whole.to : points.get(points.size() - 1).to;
+      List<Missing> outside =
+          whole.missing.stream().filter(run -> run.to() < first || run.from() > last).toList();
+      return whole.with(outside, List.of(), 0, false, false);
+    }
+
+    /** For an answer that has figures for each point, and for the whole. */
+    public Lacks lacks() {
+      return new Lacks(
+          whole.missing,
+          whole.cutShort,
+          Windows.joined(
+              Stream.concat(Stream.of(whole), points.stream())
+                  .flatMap(one -> one.lateHiddenIn.stream())
+                  .toList()));
+    }
+  }
+
+  /** Of windows that nobody has read yet, so that nothing is proved. */
+  public static RangeFacts unread(Layout layout, long from, long to, List<Missing> missing) {
+    return new RangeFacts(
+        from,
+        to,
+        layout.startOf(from),
+        layout.endOf(to),
+        missing,
+        List.of(),
+        List.of(),
+        0,
+        false,
+        0,
+        0,
+        0,
+        0,
+        0,
+        false);
+  }
 
   public String status() {
     return Rollup.statusOf(missing);
@@ -59,72 +114,114 @@ public record RangeFacts(
     return missing.stream().anyMatch(run -> run.reason().equals(reason));
   }
 
-  public Lacks lacks() {
-    return new Lacks(missing, cutShort);
+  /** Whether {@link #byOwnTime} holds. Otherwise any number of requests may be hidden. */
+  public boolean provesBounds() {
+    return bounded && missing.isEmpty() && sampledEvents == 0;
+  }
+
+  /** The requests whose own time lies here, of a kind of which so many events count here. */
+  public Bounds byOwnTime(long counted) {
+    return new Bounds(
+        Math.max(0, counted - doubtfulEvents - foreignEvents),
+        counted + uncountedEvents + earlyEvents);
+  }
+
+  /** The requests that count here, with room for those that came late and count afterwards. */
+  public Bounds withLate(Bounds counted) {
+    return new Bounds(
+        Math.max(0, counted.lower() - doubtfulEvents), counted.upper() + uncountedEvents);
+  }
+
+  /** The same for their amounts. An event that nobody has read may have the largest. */
+  public Amounts.Sum withLate(Amounts.Sum counted) {
+    return new Amounts.Sum(
+        counted.lower().subtract(mostOf(doubtfulEvents)).max(BigInteger.ZERO),
+        counted.upper().add(mostOf(uncountedEvents)));
+  }
+
+  private static BigInteger mostOf(long events) {
+    return BigInteger.valueOf(events).multiply(BigInteger.valueOf(Amount.LIMIT - 1));
   }
 
   /** With these gaps too. A window that both leave out whole keeps its reason. */
   public RangeFacts lacking(List<Missing> more) {
-    return new RangeFacts(
-        from,
-        to,
-        startMs,
-        endMs,
-        join(more),
-        cutShort,
-        lateEvents,
-        lateEventsExact,
-        uncountedEvents,
-        sampledEvents,
-        doubtfulEvents);
+    return with(join(more), cutShort, lateEvents, lateEventsExact, bounded);
   }
 
   /**
    * For a view's answer. A window that only the view has is included, and is not shown to be whole.
    *
    * @param gaps the view's own
-   * @param isFiltered a view cannot tell which late events pass a filter, so its upper bounds must
-   *     cover all that are uncounted
+   * @param isFiltered a view cannot tell which late events pass a filter
    */
   public RangeFacts ofView(List<Missing> gaps, boolean isFiltered) {
-    Map<Boolean, List<Missing>> byLoss =
-        missing.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    run -> List.of(Missing.NOT_STORED, Missing.LOST).contains(run.reason())));
-    List<Windows> marks = new ArrayList<>(cutShort);
-    Objects.requireNonNull(byLoss.get(true))
-        .forEach(run -> marks.add(new Windows(run.from(), run.to())));
-    return new RangeFacts(
-            from,
-            to,
-            startMs,
-            endMs,
-            Objects.requireNonNull(byLoss.get(false)),
-            Windows.joined(marks),
+    List<Missing> left = new ArrayList<>();
+    List<Windows> marks = new ArrayList<>();
+    for (Windows run : runsWith(gaps)) {
+      at(missing, run.from())
+          .forEach(
+              gap -> {
+                if (List.of(Missing.NOT_STORED, Missing.LOST).contains(gap.reason())
+                    && at(gaps, run.from()).noneMatch(Missing::whole)) {
+                  marks.add(run);
+                } else {
+                  append(left, new Missing(run.from(), run.to(), gap.reason(), gap.shards()));
+                }
+              });
+    }
+    return with(
+            left,
+            Windows.joined(Stream.concat(cutShort.stream(), marks.stream()).toList()),
             isFiltered ? 0 : lateEvents,
             lateEventsExact && !(isFiltered && lateEvents > 0),
-            isFiltered ? uncountedEvents : 0,
-            sampledEvents,
-            doubtfulEvents)
+            bounded && marks.isEmpty())
         .lacking(gaps);
+  }
+
+  private RangeFacts with(
+      List<Missing> gaps, List<Windows> marks, long late, boolean isExact, boolean isBounded) {
+    return new RangeFacts(
+        from,
+        to,
+        startMs,
+        endMs,
+        gaps,
+        marks,
+        lateHiddenIn,
+        late,
+        isExact,
+        uncountedEvents,
+        earlyEvents,
+        foreignEvents,
+        sampledEvents,
+        doubtfulEvents,
+        isBounded);
   }
 
   /** Both lists are in order and disjoint, and so is the outcome. */
   private List<Missing> join(List<Missing> more) {
-    NavigableSet<Long> edges = new TreeSet<>(List.of(from, to + 1));
-    Stream.concat(missing.stream(), more.stream())
-        .forEach(run -> edges.addAll(List.of(run.from(), run.to() + 1)));
     List<Missing> joined = new ArrayList<>();
-    long start = from;
-    for (long end : edges.subSet(from, false, to + 1, true)) {
-      List<Missing> here = Stream.concat(at(missing, start), at(more, start)).toList();
+    for (Windows run : runsWith(more)) {
+      List<Missing> here = Stream.concat(at(missing, run.from()), at(more, run.from())).toList();
       if (!here.isEmpty()) {
-        append(joined, worstOf(here, start, end - 1));
+        append(joined, worstOf(here, run.from(), run.to()));
       }
-      start = end;
     }
     return List.copyOf(joined);
+  }
+
+  /** Cuts the windows wherever a gap of either list begins or ends. */
+  private List<Windows> runsWith(List<Missing> more) {
+    NavigableSet<Long> edges = new TreeSet<>(List.of(to + 1));
+    Stream.concat(missing.stream(), more.stream())
+        .forEach(run -> edges.addAll(List.of(run.from(), run.to() + 1)));
+    List<Windows> runs = new ArrayList<>();
+    long start = from;
+    for (long end : edges.subSet(from, false, to + 1, true)) {
+      runs.add(new Windows(start, end - 1));
+      start = end;
+    }
+    return runs;
   }
 
   private static Stream<Missing> at(List<Missing> runs, long window) {

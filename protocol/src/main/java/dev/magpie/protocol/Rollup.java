@@ -1,6 +1,8 @@
 package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param missing in order, and disjoint
  * @param cutShort in order: the windows whose results say so, and those of whose events over 1%
  *     came late. The events that count in them are included
+ * @param lateHiddenIn see {@link Lacks}
  * @param lateEvents how many events have their own time in the range, but count in a later window
  * @param lateEventsExact false if that is only a lower bound
  */
@@ -26,6 +29,8 @@ public record Rollup(
     long windows,
     List<Missing> missing,
     List<Windows> cutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Windows> lateHiddenIn,
     long events,
     long redatedEvents,
     long lateEvents,
@@ -36,7 +41,7 @@ public record Rollup(
     long unlistedUpper,
     List<WindowResult.Region> regions,
     AllRegions allRegions)
-    implements Claims {
+    implements Claims, RangeAnswer {
 
   /** The latencies of all regions together. Without events, it has no percentiles. */
   @JsonInclude(JsonInclude.Include.NON_NULL)

@@ -1,9 +1,12 @@
 package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +26,20 @@ public record Series(
     long windows,
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rollup.Windows> lateHiddenIn,
     long lateEvents,
     boolean lateEventsExact,
     long step,
     List<Point> points,
     List<RegionEvents> regionEvents,
-    @Nullable String view) {
+    @Nullable String view)
+    implements RangeAnswer {
+
   /** One count for each point, so 0 where the region was silent and the point does not list it. */
   public record RegionEvents(String region, List<Long> events) {}
 
-  /** {@code eventsUpper} is given only where a view cannot tell the exact number. */
+  /** The upper bounds are given only where a view cannot tell the exact numbers. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Point(
       long from,
@@ -48,7 +55,8 @@ public record Series(
       long failedEvents,
       List<WindowResult.Region> regions,
       Rollup.AllRegions allRegions,
-      @Nullable Long eventsUpper) {
+      @Nullable Long eventsUpper,
+      @Nullable Long failedEventsUpper) {
     /** Of a query about the point's windows. */
     static Point of(QueryAnswer found) {
       return new Point(
@@ -65,24 +73,34 @@ public record Series(
           found.failedEvents(),
           found.regions(),
           found.allRegions(),
+          null,
           null);
     }
 
-    /** Of a view's breakdown by no key, and its rows by region. A view knows no redated events. */
-    static Point of(BreakdownAnswer all, List<BreakdownAnswer.Row> byRegion) {
+    /**
+     * Of a view's table by no key. A view knows no redated events.
+     *
+     * @param byRegion exact rows, or none
+     */
+    static Point of(
+        RangeFacts range,
+        BreakdownAnswer.Table all,
+        Bounds failed,
+        List<BreakdownAnswer.Row> byRegion) {
       BreakdownAnswer.Row row = all.rows().isEmpty() ? null : all.rows().get(0);
+
       return new Point(
-          all.from(),
-          all.to(),
-          all.startMs(),
-          all.endMs(),
-          all.status(),
-          !all.cutShort().isEmpty(),
-          all.events(),
+          range.from(),
+          range.to(),
+          range.startMs(),
+          range.endMs(),
+          range.status(),
+          !range.cutShort().isEmpty(),
+          all.events().lower(),
           0,
-          all.lateEvents(),
-          all.sampledEvents(),
-          row == null ? 0 : row.failedEvents().lower(),
+          range.lateEvents(),
+          range.sampledEvents(),
+          failed.lower(),
           byRegion.stream()
               .map(
                   region ->
@@ -93,33 +111,61 @@ public record Series(
                           region.percentiles()))
               .sorted(Comparator.comparing(WindowResult.Region::region))
               .toList(),
-          new Rollup.AllRegions(all.events(), row == null ? List.of() : row.percentiles(), null),
-          all.eventsUpper() > all.events() ? all.eventsUpper() : null);
+          new Rollup.AllRegions(
+              all.events().lower(), row == null ? List.of() : row.percentiles(), null),
+          upperOf(all.events(), range),
+          upperOf(failed, range));
+    }
+
+    private static @Nullable Long upperOf(Bounds counted, RangeFacts range) {
+      long upper = range.withLate(counted).upper();
+      return upper > counted.lower() ? upper : null;
     }
   }
 
-  /** A point that was worked out by itself, and what its windows lack. */
-  public record Piece(Point point, Lacks lacks, boolean lateEventsExact) {
+  /** A point that was worked out by itself, and what its answer says of its windows. */
+  public record Piece(Point point, RangeAnswer range) {
     public static Piece of(QueryAnswer found) {
-      return new Piece(
-          Point.of(found), new Lacks(found.missing(), found.cutShort()), found.lateEventsExact());
+      return new Piece(Point.of(found), found);
     }
 
-    public static Piece of(BreakdownAnswer all, List<BreakdownAnswer.Row> byRegion) {
-      return new Piece(Point.of(all, byRegion), all.lacks(), all.lateEventsExact());
+    public static Piece of(
+        RangeFacts range,
+        BreakdownAnswer.Table all,
+        Bounds failed,
+        List<BreakdownAnswer.Row> byRegion) {
+      return new Piece(Point.of(range, all, failed, byRegion), range);
+    }
+
+    /** Then it has no point. */
+    public boolean hasExpired() {
+      return range
+          .missing()
+          .equals(
+              List.of(
+                  new Rollup.Missing(range.from(), range.to(), Rollup.Missing.EXPIRED, List.of())));
     }
   }
 
-  /** Joins the pieces of a series with conditions, one for each of the range's points. */
+  /**
+   * A range, cut into the windows of each point. What those lack, only their pieces can tell.
+   *
+   * @param outside it lacks the windows that are in no point
+   */
+  public record Steps(RangeFacts outside, long step, List<Rollup.Windows> points) {}
+
+  /** Joins the pieces of a series with conditions. */
   public static Series of(
-      RangeFacts.Stepped range,
+      RangeFacts outside,
+      long step,
       List<Piece> pieces,
-      List<RegionEvents> regionEvents,
+      Function<List<Point>, List<RegionEvents>> regionEventsOf,
       @Nullable String view) {
+    List<RangeAnswer> ranges = pieces.stream().map(Piece::range).toList();
+    List<Point> points =
+        pieces.stream().filter(one -> !one.hasExpired()).map(Piece::point).toList();
     RangeFacts whole =
-        range
-            .whole()
-            .lacking(pieces.stream().flatMap(one -> one.lacks.missing().stream()).toList());
+        outside.lacking(ranges.stream().flatMap(one -> one.missing().stream()).toList());
     return new Series(
         whole.from(),
         whole.to(),
@@ -128,13 +174,14 @@ public record Series(
         whole.status(),
         whole.windows(),
         whole.missing(),
-        Rollup.Windows.joined(
-            pieces.stream().flatMap(one -> one.lacks.cutShort().stream()).toList()),
-        pieces.stream().mapToLong(one -> one.point.lateEvents).sum(),
-        pieces.stream().allMatch(Piece::lateEventsExact) && !whole.lacks(Rollup.Missing.EXPIRED),
-        range.step(),
-        pieces.stream().map(Piece::point).toList(),
-        regionEvents,
+        Rollup.Windows.joined(ranges.stream().flatMap(one -> one.cutShort().stream()).toList()),
+        Rollup.Windows.joined(ranges.stream().flatMap(one -> one.lateHiddenIn().stream()).toList()),
+        ranges.stream().mapToLong(RangeAnswer::lateEvents).sum(),
+        ranges.stream().allMatch(RangeAnswer::lateEventsExact)
+            && !whole.lacks(Rollup.Missing.EXPIRED),
+        step,
+        points,
+        regionEventsOf.apply(points),
         view);
   }
 }

@@ -1,6 +1,8 @@
 package dev.magpie.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -17,14 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * How an {@link Slo} stands in a range, which is described as in a {@link Rollup}.
  *
- * <p>The counts are exact, but for two kinds of events. One that came late and counts after the
- * range may be good or bad, and raises both upper bounds. A doubtful one may be a second report of
- * a request, and lowers both lower bounds. The verdict must hold at the worst of those bounds. A
- * gap, a window that was cut short and sampled spans may each hide any number of events of either
- * kind, so with one of them nothing is proved.
+ * <p>The bounds and the verdict are about the requests whose own time lies in the range. Each event
+ * that the range's {@link RangeFacts} leave in doubt may be good or bad, and the verdict must hold
+ * at the worst of that. The other figures are of the events that count in the range.
  *
  * @param slo null in a point
  * @param merchant null for all traffic
+ * @param foreignEvents at most so many events count in the range, and belong to another time
  * @param good the share of good events, which is 1 if there are no events
  * @param budgetLeft 1 minus {@code burn}: negative once the range has more bad events than allowed
  * @param burn the share of bad ones among the counted events, divided by the share that is allowed
@@ -42,8 +43,11 @@ public record SloStatus(
     long windows,
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Rollup.Windows> lateHiddenIn,
     long lateEvents,
     boolean lateEventsExact,
+    long foreignEvents,
     long sampledEvents,
     Bounds events,
     Bounds badEvents,
@@ -53,7 +57,8 @@ public record SloStatus(
     double budgetLeft,
     double burn,
     String verdict,
-    @Nullable List<SloStatus> points) {
+    @Nullable List<SloStatus> points)
+    implements RangeAnswer {
   public static final String MET = "met";
   public static final String MISSED = "missed";
   public static final String UNPROVEN = "unproven";
@@ -105,11 +110,11 @@ public record SloStatus(
 
   static SloStatus of(BigDecimal target, RangeFacts facts, Counts counted) {
     RangeFacts range = facts.lacking(counted.missing);
-    Bounds bad = boundsOf(counted.bad, range);
-    Bounds good = boundsOf(counted.events - counted.bad, range);
-    boolean isWhole = range.lacks().isEmpty() && range.sampledEvents() == 0;
-    boolean met = reaches(good.lower(), bad.upper(), target);
-    boolean missed = !reaches(good.upper(), bad.lower(), target);
+    Bounds bad = range.byOwnTime(counted.bad);
+    Bounds good = range.byOwnTime(counted.events - counted.bad);
+    String verdict = range.provesBounds() ? verdictOf(good, bad, target) : UNPROVEN;
+    // The bounds have room for all late events, so those cut short nothing that they cannot decide.
+    Lacks lacks = verdict.equals(UNPROVEN) ? range.lacks() : Lacks.NOTHING;
     BigDecimal allowed =
         BigDecimal.ONE.subtract(target).multiply(BigDecimal.valueOf(Math.max(1, counted.events)));
     BigDecimal burn = BigDecimal.valueOf(counted.bad).divide(allowed, MathContext.DECIMAL64);
@@ -123,11 +128,13 @@ public record SloStatus(
         range.status(),
         range.windows(),
         range.missing(),
-        range.cutShort(),
+        lacks.cutShort(),
+        lacks.lateHiddenIn(),
         range.lateEvents(),
         range.lateEventsExact(),
+        Math.min(counted.events, range.foreignEvents()),
         range.sampledEvents(),
-        boundsOf(counted.events, range),
+        range.byOwnTime(counted.events),
         bad,
         counted.slow,
         counted.failed,
@@ -136,13 +143,15 @@ public record SloStatus(
             shareOf(good.upper(), bad.lower(), RoundingMode.CEILING)),
         BigDecimal.ONE.subtract(burn).doubleValue(),
         burn.doubleValue(),
-        isWhole && met ? MET : isWhole && missed ? MISSED : UNPROVEN,
+        verdict,
         null);
   }
 
-  private static Bounds boundsOf(long counted, RangeFacts range) {
-    return new Bounds(
-        Math.max(0, counted - range.doubtfulEvents()), counted + range.uncountedEvents());
+  private static String verdictOf(Bounds good, Bounds bad, BigDecimal target) {
+    if (reaches(good.lower(), bad.upper(), target)) {
+      return MET;
+    }
+    return reaches(good.upper(), bad.lower(), target) ? UNPROVEN : MISSED;
   }
 
   /** Without rounding: good ≥ target × (good + bad). */
@@ -171,8 +180,10 @@ public record SloStatus(
         windows,
         missing,
         cutShort,
+        lateHiddenIn,
         lateEvents,
         lateEventsExact,
+        foreignEvents,
         sampledEvents,
         events,
         badEvents,
@@ -208,10 +219,7 @@ public record SloStatus(
   }
 
   private String toLine() {
-    String worst =
-        !missing.isEmpty()
-            ? status
-            : !cutShort.isEmpty() ? "cut_short" : sampledEvents > 0 ? "sampled" : status;
+
     return Stream.of(
             timesOf(startMs, endMs),
             events.lower(),
@@ -224,7 +232,7 @@ public record SloStatus(
             plain(good.upper),
             plain(burn),
             verdict,
-            worst)
+            lacks().word(sampledEvents))
         .map(String::valueOf)
         .collect(Collectors.joining(",", "", "\n"));
   }
@@ -235,9 +243,5 @@ public record SloStatus(
 
   private static String plain(double number) {
     return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
-  }
-
-  public Lacks lacks() {
-    return new Lacks(missing, cutShort);
   }
 }

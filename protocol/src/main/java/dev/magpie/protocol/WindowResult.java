@@ -134,7 +134,8 @@ public record WindowResult(
         shards.length == 0
             ? List.of()
             : List.of(new Rollup.Missing(window, window, Rollup.Missing.SHARDS, List.of(shards))),
-        cutShort ? List.of(new Rollup.Windows(window, window)) : List.of());
+        cutShort ? List.of(new Rollup.Windows(window, window)) : List.of(),
+        List.of());
   }
 
   public static Changes changesIn(byte[] json) {

@@ -34,11 +34,15 @@ class SloStatusTest {
         (to + 1) * 1000,
         missing,
         cutShort,
+        List.of(),
         late,
         true,
         late,
+        0,
+        0,
         sampled,
-        doubtful);
+        doubtful,
+        cutShort.isEmpty());
   }
 
   private static RangeFacts whole(long late, long doubtful) {

@@ -124,6 +124,11 @@ public final class Doubts {
     return regions.atMost(region);
   }
 
+  /** At most so many are this merchant's. */
+  public long mostOfMerchant(String merchant) {
+    return merchants.atMost(merchant);
+  }
+
   /** The fewest requests that a merchant can have, which has at least so many events. */
   public long leastOfMerchant(String merchant, long events) {
     return Math.max(0, events - merchants.atMost(merchant));

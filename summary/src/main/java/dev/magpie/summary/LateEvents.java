@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -160,6 +161,16 @@ public record LateEvents(
     late.forEachOverOnePercentWith(
         onTime, (window, count) -> RangeSummary.extendRuns(runs, List.of(new Run(window, window))));
     return runs;
+  }
+
+  /** So many further late events leave each of these windows within 1%, wherever they belong. */
+  public static long slackOf(WindowTally late, WindowTally onTime, Run windows) {
+    LongSummaryStatistics punctual = new LongSummaryStatistics();
+    LongSummaryStatistics tardy = new LongSummaryStatistics();
+    onTime.forEach((window, count) -> punctual.accept(count));
+    late.forEach((window, count) -> tardy.accept(count));
+    boolean knowsAll = punctual.getCount() > windows.to() - windows.from();
+    return knowsAll ? Math.max(0, punctual.getMin() / 99 - Math.max(0, tardy.getMax())) : 0;
   }
 
   static LateEvents unrecorded(WindowTally onTime, long first) {

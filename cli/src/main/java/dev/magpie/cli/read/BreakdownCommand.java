@@ -12,6 +12,7 @@ import dev.magpie.protocol.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,12 @@ public final class BreakdownCommand implements Callable<Integer> {
       description = "The most rows (25; all in JSON and CSV).")
   private @Nullable Integer rows;
 
+  @Option(
+      names = "--view",
+      paramLabel = "NAME",
+      description = "Reads this view, with its own conditions and merchants.")
+  private @Nullable String view;
+
   // A scan is exact up to 4,096 rows, and a view up to 1,024. Off, since a scan reads every event
   // of
   // the range. Turn it on if a view's bounds are too wide. See
@@ -90,6 +97,7 @@ public final class BreakdownCommand implements Callable<Integer> {
         new StringBuilder(
             new BreakdownQuestion(by, filters.filter(), top, fromEvents).toParameters());
     quantiles.forEach(q -> asked.append("&q=").append(q.toPlainString()));
+    asked.append(view == null ? "" : "&view=" + URLEncoder.encode(view, UTF_8));
     ClusterApi cluster = url.discover();
     String path = "/v1/breakdown?" + range.ofSummaries(cluster, "5m") + asked;
     byte[] bytes;

@@ -1,5 +1,6 @@
 package dev.magpie.cli.read;
 
+import static dev.magpie.cli.read.Figures.count;
 import static dev.magpie.cli.terminal.TextTable.number;
 import static java.util.stream.Collectors.joining;
 
@@ -26,8 +27,7 @@ final class BreakdownView {
   }
 
   static String heading(BreakdownAnswer answer) {
-    return RollupView.heading(
-            answer.from(), answer.to(), answer.startMs(), answer.endMs(), answer.lacks())
+    return RollupView.heading(answer)
         + "%s events in %s windows, from %s\n"
             .formatted(
                 count(new Bounds(answer.events(), answer.eventsUpper())),
@@ -35,7 +35,8 @@ final class BreakdownView {
                 answer.view() == null
                     ? "the saved events"
                     : "the view " + TextTable.printable(answer.view()))
-        + RollupView.late(answer.lateEvents(), answer.lateEventsExact())
+        + RollupView.late(answer)
+        + RollupView.foreign(answer.foreignEvents())
         + ResultView.sampled(answer.sampledEvents());
   }
 
@@ -69,8 +70,8 @@ final class BreakdownView {
       answer.by().forEach(key -> cells.add(row.labels().getOrDefault(key, "(none)")));
       cells.add(count(row.events()));
       cells.add(count(row.failedEvents()));
-      cells.add(ResultView.percent((double) row.failedEvents().lower() / row.events().lower()));
-      row.percentiles().forEach(one -> cells.add(ResultView.millis(one.valueUs())));
+      cells.add(Figures.share(row.failedEvents(), row.events()));
+      row.percentiles().forEach(one -> cells.add(Figures.latency(one)));
       if (hasAmounts) {
         cells.add(amounts(row.amounts(), Amounts::sum));
         cells.add(amounts(row.amounts(), Amounts::failedSum));
@@ -80,22 +81,11 @@ final class BreakdownView {
     return table;
   }
 
-  static String count(Bounds count) {
-    return number(count.lower())
-        + (count.upper() > count.lower() ? ".." + number(count.upper()) : "");
-  }
-
   static String amounts(List<Amounts> amounts, Function<Amounts, Amounts.Sum> which) {
     return amounts.stream()
             .limit(MAX_UNITS)
-            .map(one -> (sum(which.apply(one)) + " " + one.unit()).strip())
+            .map(one -> (Figures.sum(which.apply(one)) + " " + one.unit()).strip())
             .collect(joining(", "))
         + (amounts.size() > MAX_UNITS ? " and more" : "");
-  }
-
-  private static String sum(Amounts.Sum sum) {
-    return sum.lower().equals(sum.upper())
-        ? String.format(Locale.ROOT, "%,d", sum.lower())
-        : String.format(Locale.ROOT, "%,d..%,d", sum.lower(), sum.upper());
   }
 }

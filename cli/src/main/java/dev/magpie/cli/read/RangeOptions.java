@@ -34,7 +34,7 @@ final class RangeOptions {
   // journal/decisions/history/rollup.md has the design of ranges, but does not weigh this.
   @Option(
       names = "--complete-only",
-      description = "Fails if a window is partial, missing or cut short.")
+      description = "Fails if a window is partial, missing or may be short.")
   private boolean completeOnly;
 
   /** Call it first, so that bad usage is told as that even while the cluster is down. */

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Claims;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.RangeAnswer;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
@@ -24,38 +25,28 @@ final class RollupView {
   private RollupView() {}
 
   static String render(Rollup rollup, int rows) {
-    return heading(
-            rollup.from(),
-            rollup.to(),
-            rollup.startMs(),
-            rollup.endMs(),
-            new Lacks(rollup.missing(), rollup.cutShort()))
+    return heading(rollup)
         + number(rollup.events())
         + " events in "
         + number(rollup.windows())
         + " windows, "
         + number(rollup.redatedEvents())
         + " redated\n"
-        + late(rollup.lateEvents(), rollup.lateEventsExact())
+        + late(rollup)
         + ResultView.tables(rollup, List.of(), rows)
         + (rollup.events() == 0 ? "" : "\n" + furtherFigures(rollup, rollup.allRegions(), rows));
   }
 
   static String render(QueryAnswer answer, int rows) {
     String totals =
-        heading(
-                answer.from(),
-                answer.to(),
-                answer.startMs(),
-                answer.endMs(),
-                new Lacks(answer.missing(), answer.cutShort()))
+        heading(answer)
             + "%s events match in %s windows, %s failed, %s redated\n"
                 .formatted(
                     number(answer.events()),
                     number(answer.windows()),
                     number(answer.failedEvents()),
                     number(answer.redatedEvents()))
-            + late(answer.lateEvents(), answer.lateEventsExact());
+            + late(answer);
     return answer.events() == 0
         ? totals
         : totals
@@ -136,12 +127,7 @@ final class RollupView {
         table.stress(Terminal.Style.BAD);
       }
     }
-    return heading(
-            history.from(),
-            history.to(),
-            history.startMs(),
-            history.endMs(),
-            new Lacks(history.missing(), history.cutShort()))
+    return heading(history)
         + ResultView.sampled(
             history.points().stream().mapToLong(MerchantHistory.Point::sampledEvents).sum())
         + TextTable.printable(history.merchant())
@@ -150,30 +136,38 @@ final class RollupView {
         + ".."
         + number(history.upper())
         + " requests\n"
-        + late(history.lateEvents(), history.lateEventsExact())
+        + late(history)
+        + foreign(history.foreignEvents())
         + "\n"
         + table;
   }
 
-  static String late(long events, boolean exact) {
+  static String late(RangeAnswer range) {
+    return range.lateEvents() == 0
+        ? ""
+        : (range.lateEventsExact() ? "" : "at least ")
+            + number(range.lateEvents())
+            + " events of this time came late, and count in later windows\n";
+  }
+
+  static String foreign(long events) {
     return events == 0
         ? ""
-        : (exact ? "" : "at least ")
-            + number(events)
-            + " events of this time came late, and count in later windows\n";
+        : "up to " + number(events) + " events that count here were redated from another time\n";
   }
 
   private static String describe(Missing run) {
     return run.describe() + (run.whole() ? "" : " (" + ResultView.runs(run.shards()) + ")");
   }
 
-  static String heading(long from, long to, long startMs, long endMs, Lacks lacks) {
-    StringBuilder text = new StringBuilder("windows " + from + " to " + to + ", ");
-    text.append(Instant.ofEpochMilli(startMs)).append(" to ").append(Instant.ofEpochMilli(endMs));
+  static String heading(RangeAnswer range) {
+    Lacks lacks = range.lacks();
+    StringBuilder text = new StringBuilder("windows " + range.from() + " to " + range.to() + ", ");
+    text.append(Instant.ofEpochMilli(range.startMs()))
+        .append(" to ")
+        .append(Instant.ofEpochMilli(range.endMs()));
     text.append(", ")
-        .append(
-            ResultView.verdict(
-                lacks.missing().isEmpty() ? "" : "PARTIAL", !lacks.cutShort().isEmpty()))
+        .append(ResultView.verdict(lacks.missing().isEmpty() ? "" : "PARTIAL", lacks.mayBeShort()))
         .append('\n');
     List<String> lines = lacks.describe(RollupView::describe);
     lines.stream()

@@ -41,31 +41,47 @@ final class SloView {
     Slo.Listed slo = Objects.requireNonNull(status.slo());
     String lower = percent(status.good().lower(), RoundingMode.FLOOR);
     String upper = percent(status.good().upper(), RoundingMode.CEILING);
-    boolean isExact = status.badEvents().lower() == status.badEvents().upper();
-    return RollupView.heading(
-            status.from(), status.to(), status.startMs(), status.endMs(), status.lacks())
-        + RollupView.late(status.lateEvents(), status.lateEventsExact())
+    boolean isExact = status.badEvents().agree() && status.events().agree();
+    double allowed = 1 - slo.target().doubleValue();
+    double leastBurn = isExact ? status.burn() : (1 - status.good().upper()) / allowed;
+    double mostBurn = isExact ? status.burn() : (1 - status.good().lower()) / allowed;
+    return RollupView.heading(status)
+        + RollupView.late(status)
+        + RollupView.foreign(status.foreignEvents())
         + ResultView.sampled(status.sampledEvents())
         + String.format(
             Locale.ROOT,
             """
             %s%s: %s
             %s good of %s requests; the target is %s within %s
-            %s bad (%s slow, %s failed), a burn rate of %.2f, %.1f%% of the budget left
+            %s bad (%s slow, %s failed%s), a burn rate of %s, %s%% of the budget left
             """,
             slo.name(),
             status.merchant() == null ? "" : " for " + TextTable.printable(status.merchant()),
             Terminal.OUT.verdict(
                 status.verdict().equals(SloStatus.MET), status.verdict(), status.verdict()),
             isExact ? lower : lower + ".." + upper,
-            BreakdownView.count(status.events()),
+            Figures.count(status.events()),
             percent(slo.target()),
             limitOf(slo),
-            BreakdownView.count(status.badEvents()),
+            Figures.count(status.badEvents()),
             number(status.slowEvents()),
             number(status.failedEvents()),
-            status.burn(),
-            100 * status.budgetLeft());
+            isExact ? "" : " were counted",
+            decimals(2, leastBurn, mostBurn),
+            decimals(1, 100 - 100 * mostBurn, 100 - 100 * leastBurn));
+  }
+
+  /** Bounds that differ are rounded outwards. */
+  private static String decimals(int scale, double least, double most) {
+    boolean isOne = least == most;
+    return Figures.between(
+        BigDecimal.valueOf(least)
+            .setScale(scale, isOne ? RoundingMode.HALF_UP : RoundingMode.FLOOR)
+            .toPlainString(),
+        BigDecimal.valueOf(most)
+            .setScale(scale, isOne ? RoundingMode.HALF_UP : RoundingMode.CEILING)
+            .toPlainString());
   }
 
   private static String limitOf(Slo.Listed slo) {

@@ -373,6 +373,8 @@ final class MemoryCluster implements AutoCloseable {
       case "confirmedTimeMs" -> OptionalLong.of(0);
       case "layout" -> context.layout();
       case "lookForRestored" -> past.lookFor((long) given[0]);
+      case "lookForRestoredMarks" -> past.lookForMarks();
+      case "oldestEvents" -> Long.MAX_VALUE;
       case "arrivalMs" -> OptionalLong.empty();
       case "known" -> published;
       case "published" -> completedFuture(published);

@@ -67,6 +67,9 @@ public interface Backend {
    */
   CompletableFuture<Long> lookForRestored(long window);
 
+  /** Completes once this node knows of any restore that has ended, or the voters have not said. */
+  CompletableFuture<Void> lookForRestoredMarks();
+
   Restores restores();
 
   Feeds feeds();
@@ -179,7 +182,7 @@ public interface Backend {
   CompletableFuture<BreakdownAnswer> split(
       long from, long to, BreakdownQuestion question, LatencyQuestion latencies);
 
-  /** The first window whose events have not expired, as far as this node knows. */
+  /** From this window on, the events are within the retention. Older ones may still be kept. */
   long oldestEvents();
 
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */

@@ -35,6 +35,7 @@ import dev.magpie.server.failover.takeover.FailoverController;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
+import dev.magpie.server.history.rollup.RedatedWindows;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.views.Views;
 import dev.magpie.server.ingest.Feeds;
@@ -306,7 +307,14 @@ final class NodeBackend implements Backend {
 
   @Override
   public long oldestEvents() {
-    return coreAs(Role.API).feed().oldestKept();
+    Context context = coreAs(Role.API).context();
+    long windows = context.settings().retentionMs() / context.layout().windowMs();
+    return Math.max(context.firstWindow(), feed().latest() + 1 - windows);
+  }
+
+  @Override
+  public CompletableFuture<Void> lookForRestoredMarks() {
+    return past().lookForMarks();
   }
 
   @Override
@@ -319,10 +327,10 @@ final class NodeBackend implements Backend {
       int group, long from, long to, EventFilter filter, boolean described, LongConsumer room) {
     Core core = coreAs(Role.API);
     Windows range = new Windows(from, to);
-    CompletableFuture<Windows> read =
+    CompletableFuture<RedatedWindows> read =
         filter.datedByEvent()
-            ? core.rollups().findRedated(from, to, true).thenApply(found -> found.spanWith(range))
-            : CompletableFuture.completedFuture(range);
+            ? core.rollups().findRedated(from, to, true)
+            : CompletableFuture.completedFuture(RedatedWindows.NONE);
     return read.thenCompose(all -> core.replays().open(group, range, all, filter, described, room))
         .thenApply(steps -> steps::get);
   }

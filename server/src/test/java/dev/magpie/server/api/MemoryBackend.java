@@ -305,6 +305,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public CompletableFuture<Void> lookForRestoredMarks() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public long oldestEvents() {
     return firstWindow();
   }

@@ -15,7 +15,12 @@ import java.util.Map;
  * @param rows the one with the most counted events first
  * @param unlistedUpper no row that is not listed has more events
  */
-public record Breakdown(List<Gap> gaps, CountBounds events, List<Row> rows, long unlistedUpper) {
+public record Breakdown(
+    List<Gap> gaps,
+    CountBounds events,
+    CountBounds failedEvents,
+    List<Row> rows,
+    long unlistedUpper) {
   /**
    * An objective's row has no percentiles or amounts, and only it has slow and bad events.
    *

@@ -91,13 +91,20 @@ final class CellRange {
 
   /** Its interval holds even if the row had up to {@code missed} more events, of any latency. */
   Percentile quantile(double q, long missed) {
+    return quantile(q, missed, 0);
+  }
+
+  /** The same, and also if any {@code doubtful} of its events are taken out. */
+  Percentile quantile(double q, long missed, long doubtful) {
     long events = from(0);
     int cell = cellAt(LatencySummary.rankOf(q, events));
-    long rank = LatencySummary.rankOf(q, events + missed);
+    long rank = LatencySummary.rankOf(q, Math.max(1, events - doubtful) + missed);
     return new Percentile(
         (lowest(cell) + lowest(cell + 1) - 1) / 2,
         rank > missed ? lowest(cellAt(rank - missed)) : 0,
-        rank <= events ? lowest(cellAt(rank) + 1) - 1 : LatencySummary.MAX_VALUE);
+        rank + Math.min(doubtful, events - 1) <= events && (doubtful < events || missed == 0)
+            ? lowest(cellAt(rank + Math.min(doubtful, events - 1)) + 1) - 1
+            : LatencySummary.MAX_VALUE);
   }
 
   private static long lowest(int cell) {

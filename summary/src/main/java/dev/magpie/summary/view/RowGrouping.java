@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Answers a question from the table that fits it: filters the rows, and joins them by its keys. */
@@ -21,6 +22,7 @@ final class RowGrouping {
 
   private final View view;
   private final Selection question;
+  private final long doubtful;
   // The table's own.
   private final List<String> keys;
   private final Tally table;
@@ -31,7 +33,8 @@ final class RowGrouping {
   // A group can have only one row, so the counter table's bounds for that row hold.
   private final boolean oneRowEach;
 
-  RowGrouping(View view, Selection question, Tally root) {
+  RowGrouping(View view, Selection question, Tally root, long doubtful) {
+    this.doubtful = doubtful;
     this.view = view;
     this.question = question;
     keys = view.hasEachLabel() ? List.copyOf(question.keys()) : view.selection().by();
@@ -55,8 +58,13 @@ final class RowGrouping {
             .map(group -> rowOf(group.getKey(), group.getValue(), qs))
             .sorted(Comparator.comparingLong(row -> -row.events().lower()))
             .toList();
-    long unlisted = beyondTable.plus(oneRowEach ? table.floor() : dropped).events();
-    return new Breakdown(gaps, eventsOf(rows, unlisted), rows, unlisted);
+
+    return new Breakdown(
+        gaps,
+        totalOf(groups, Weight::events),
+        totalOf(groups, Weight::failed),
+        rows,
+        unlisted().events());
   }
 
   private void place(Key values, Tally row, Map<Key, Group> groups) {
@@ -69,15 +77,22 @@ final class RowGrouping {
     }
   }
 
-  private CountBounds eventsOf(List<Breakdown.Row> rows, long unlisted) {
+  /** Of all rows together, listed or not. */
+  private CountBounds totalOf(Map<Key, Group> groups, ToLongFunction<Weight> kind) {
     if (takesWholeTable()) {
-      return boundsOf(table.counted().events(), beyondTable.events());
+      return boundsOf(kind.applyAsLong(table.counted()), kind.applyAsLong(beyondTable));
     }
-    if (question.by().isEmpty()) {
-      return rows.isEmpty() ? new CountBounds(0, unlisted) : rows.get(0).events();
-    }
-    long listed = rows.stream().mapToLong(row -> row.events().lower()).sum();
-    return boundsOf(listed, beyondTable.plus(dropped).events());
+    long listed =
+        groups.values().stream().mapToLong(group -> kind.applyAsLong(group.tally.counted())).sum();
+    Weight missed =
+        !question.by().isEmpty()
+            ? beyondTable.plus(dropped)
+            : groups.values().stream().map(Group::missed).findAny().orElse(unlisted());
+    return boundsOf(listed, kind.applyAsLong(missed));
+  }
+
+  private Weight unlisted() {
+    return beyondTable.plus(oneRowEach ? table.floor() : dropped);
   }
 
   /** Whether the question takes every event of the table, those of dropped rows too. */
@@ -100,6 +115,7 @@ final class RowGrouping {
     Tally row = group.tally;
     Weight missed = group.missed;
     boolean objective = view.isObjective();
+
     return new Breakdown.Row(
         Collections.unmodifiableMap(labels),
         boundsOf(row.counted().events(), missed.events()),
@@ -108,7 +124,9 @@ final class RowGrouping {
         objective ? row.cells.from(CellRange.ONLY_FAILED) : 0,
         objective
             ? List.of()
-            : Arrays.stream(qs).mapToObj(q -> row.cells.quantile(q, missed.events())).toList(),
+            : Arrays.stream(qs)
+                .mapToObj(q -> row.cells.quantile(q, missed.events(), doubtful))
+                .toList(),
         amountsOf(row, missed),
         row.floor().plus(missed).amount());
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a scan of saved events has found. A query fills the summary. A breakdown fills the view, and
- * only the summary's number of sampled events.
+ * only the summary's numbers of redated, sampled and doubtful events.
  */
 public record Scanned(QuerySummary summary, ViewSummaries view) {
   public static Scanned fromBytes(byte[] summary, byte @Nullable [] view) {

@@ -159,17 +159,8 @@ public final class ViewSummaries {
     return new ViewSummaries(done);
   }
 
-  /**
-   * Of the views that fit and are no objectives, the one that lacks the least here, and among
-   * equals the first. Empty if none fits.
-   */
-  public Optional<View> bestFor(Selection question, List<View> defined) {
-    return defined.stream()
-        .filter(view -> !view.isObjective() && view.fits(question))
-        .reduce((best, next) -> windowsOf(next) > windowsOf(best) ? next : best);
-  }
-
-  private double windowsOf(View view) {
+  /** How many windows it has of the view, where one that lacks shards counts in part. */
+  public double windowsOf(View view) {
     return find(view).map(summary -> summary.coverage().windows()).orElse(0.0);
   }
 
@@ -180,6 +171,12 @@ public final class ViewSummaries {
    *     all the windows that were merged
    */
   public Breakdown breakdown(View view, Selection question, long from, long to, double... qs) {
+    return breakdownInDoubt(view, question, from, to, 0, qs);
+  }
+
+  /** The same, with percentiles that hold even if any so many events are taken out. */
+  public Breakdown breakdownInDoubt(
+      View view, Selection question, long from, long to, long doubtful, double... qs) {
     Selection.require(view.fits(question), "the view does not fit the question");
     Selection.require(from <= to, "the range ends before it begins");
     Optional<ViewSummary> found = find(view);
@@ -188,7 +185,7 @@ public final class ViewSummaries {
             .map(summary -> summary.coverage().gapsIn(from, to))
             .orElse(List.of(new Gap(from, to, ShardSet.of())));
     Tally root = found.map(summary -> summary.root(view.rows(), view.width())).orElse(new Tally());
-    return new RowGrouping(view, question, root).answer(gaps, qs);
+    return new RowGrouping(view, question, root, doubtful).answer(gaps, qs);
   }
 
   /** The keys that the built-in view has a table for, in alphabetical order. */

@@ -58,10 +58,9 @@ class ViewSummariesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> all.breakdown(View.LABELS, BY_ENDPOINT, 11, 12));
 
-    List<View> defined = List.of(View.objective(Map.of(), 5), ENDPOINTS, View.LABELS);
-    assertThat(all.bestFor(BY_ENDPOINT, defined)).contains(View.LABELS);
-    assertThat(all.bestFor(Selection.of(), defined)).contains(ENDPOINTS);
-    assertThat(all.bestFor(Selection.of("endpoint", "status"), defined)).isEmpty();
+    assertThat(all.windowsOf(View.LABELS)).isEqualTo(3);
+    assertThat(all.windowsOf(ENDPOINTS)).isStrictlyBetween(1.0, 2.0);
+    assertThat(all.windowsOf(View.objective(Map.of(), 5))).isZero();
   }
 
   @Test

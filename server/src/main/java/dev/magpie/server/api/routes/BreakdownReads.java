@@ -5,11 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.primitives.Ints;
 import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.BreakdownQuestion;
-import dev.magpie.protocol.Conditions;
-import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.RangeAnswer;
 import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Series;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
@@ -17,19 +16,23 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.routes.RangeReads.Scanner;
 import dev.magpie.server.api.routes.WindowParameters.Range;
 import dev.magpie.server.history.query.ViewAnswers;
+import dev.magpie.server.history.query.Viewed;
+import dev.magpie.server.history.query.Viewed.Source;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.SeriesQuestion;
 import dev.magpie.server.history.rollup.Step;
+import dev.magpie.server.history.views.ViewCatalog;
 import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -37,15 +40,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Breakdowns, and series with conditions. A view answers if one fits, and else a scan of the saved
- * events, for a token that may read those. A scan also answers if the range began before the view,
- * and its events are all still there.
+ * Breakdowns, and series with conditions. Of the views that fit, the one with the most windows
+ * answers, and among equals the most exact. A scan of the saved events answers if none fits, or if
+ * it has all of that view's windows and does better; it needs a token that may read those. A reader
+ * may also name the view.
  */
 final class BreakdownReads {
-  private static final String BUILT_IN = "(labels)";
-
-  /** The view that has the most of a range, and its answer. */
-  private record Viewed(View view, BreakdownAnswer answer) {}
+  static final String VIEW = "view";
 
   private final Backend backend;
   private final RangeReads ranges;
@@ -58,13 +59,13 @@ final class BreakdownReads {
   }
 
   CompletableFuture<Response> breakdown(Request request) {
-    Read read = new Read(request, Step.WHOLE);
+    Read read = new Read(request, false);
     return ranges.scanning(
         request,
         workers,
         scans ->
             read.choose(
-                viewed -> completedFuture(viewed.answer),
+                viewed -> completedFuture(viewed.answer(read.question.top())),
                 () ->
                     scans.run(
                         () ->
@@ -72,17 +73,17 @@ final class BreakdownReads {
                                 read.range.from(),
                                 read.range.to(),
                                 read.question,
-                                read.latencies))),
-        BreakdownAnswer::lacks);
+                                read.latencies))));
   }
 
   CompletableFuture<Response> series(Request request) {
-    Read read = new Read(request, RangeReads.stepOf(request));
+    Read read = new Read(request, true);
+    Step step = RangeReads.stepOf(request);
     return ranges.scanning(
         request,
         workers,
-        scans -> read.choose(read::seriesOf, () -> read.seriesOf(scans)),
-        series -> new Lacks(series.missing(), series.cutShort()));
+        scans ->
+            read.choose(viewed -> read.seriesOf(viewed, step), () -> read.seriesOf(scans, step)));
   }
 
   CompletableFuture<Response> keys(Request request) {
@@ -96,99 +97,136 @@ final class BreakdownReads {
   private final class Read {
     final Request request;
     final Range range;
-    final Step step;
+    final boolean wantsRegions;
+    final @Nullable String named;
     final BreakdownQuestion question;
     final LatencyQuestion latencies;
 
-    Read(Request request, Step step) {
+    Read(Request request, boolean isSeries) {
       this.request = request;
-      this.step = step;
+      wantsRegions = isSeries;
+      named = request.parameter(VIEW);
       range = new WindowParameters(backend).range(request);
       latencies = LatencyParameters.of(request);
       String top = request.parameter("top");
       question =
           new BreakdownQuestion(
-              LatencyParameters.listOf(request, "by").toList(),
+              isSeries ? List.of() : LatencyParameters.listOf(request, "by").toList(),
               FilterParameters.of(request),
               top == null
                   ? BreakdownQuestion.MAX_ROWS
                   : Ints.saturatedCast(Request.number("top", top)),
               request.flag("from_events") || latencies.underUs() != null);
+      if (named != null && !question.mayUseView()) {
+        throw Refusal.invalid(VIEW, "is given, but " + question.advice());
+      }
     }
 
-    <T> CompletableFuture<T> choose(
+    <T extends RangeAnswer> CompletableFuture<T> choose(
         Function<Viewed, CompletableFuture<T>> fromView, Supplier<CompletableFuture<T>> scan) {
-      boolean mayScan = request.grant().mayReplay();
+      boolean mayScan = request.grant().mayReplay() && named == null;
       return ranges
-          .fairly(request, this::view)
+          .fairly(request, this::bestView)
           .thenCompose(
-              viewed -> {
-                if (viewed.isEmpty() && !mayScan) {
+              best -> {
+                if (best.isEmpty() && !mayScan) {
                   throw new Refusal(
                       Refusal.FORBIDDEN,
                       null,
                       "the token lacks the scope replay, which a scan needs, and "
                           + question.advice());
                 }
-                if (viewed.isEmpty()) {
+                if (best.isEmpty()) {
                   return scan.get();
                 }
-                return mayScan && lacksKeptEvents(viewed.get().answer)
-                    ? completedFuture(null)
-                        .thenCompose(now -> scan.get())
-                        .exceptionallyCompose(tooMany -> fromView.apply(viewed.get()))
-                    : fromView.apply(viewed.get());
+                Viewed viewed = best.get();
+                if (!mayScan || !viewed.isWorseThanScan(backend.oldestEvents())) {
+                  return fromView.apply(viewed);
+                }
+                return completedFuture(null)
+                    .thenCompose(now -> scan.get())
+                    .handle(
+                        (found, failure) -> Optional.ofNullable(found).filter(viewed::isCoveredBy))
+                    .thenCompose(
+                        found ->
+                            found
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> fromView.apply(viewed)));
               });
-    }
-
-    /**
-     * Whether the view began later than the range, and the events have all that it has and more.
-     */
-    private boolean lacksKeptEvents(BreakdownAnswer answer) {
-      long kept = backend.oldestEvents();
-      return answer.missing().stream()
-          .filter(run -> !run.reason().equals(Missing.BEFORE_FIRST))
-          .limit(1)
-          .anyMatch(
-              run ->
-                  run.reason().equals(Missing.NOT_STORED)
-                      && run.from() <= Math.max(range.from(), backend.firstWindow())
-                      && (run.to() >= kept || answer.windows() == 0));
     }
 
     private CompletableFuture<RangeFacts.Stepped> facts(Step least) {
       return backend.rollups().facts(range.from(), range.to(), least, "");
     }
 
-    private CompletableFuture<Optional<Viewed>> view() {
-      return question.mayUseView()
-          ? backend.views().catalog().list().thenCompose(this::viewAmong)
-          : completedFuture(Optional.empty());
-    }
-
-    private CompletableFuture<Optional<Viewed>> viewAmong(List<Defined> all) {
-      Selection asked = ViewAnswers.selectionOf(question);
-      Map<View, String> names = new LinkedHashMap<>(Map.of(View.LABELS, BUILT_IN));
-      all.forEach(one -> names.putIfAbsent(one.views().get(0), one.definition().name()));
-      names.keySet().removeIf(view -> view.isObjective() || !view.fits(asked));
-      List<View> fitting = List.copyOf(names.keySet());
-      if (fitting.isEmpty()) {
+    /** A view's counts are true under any definitions, but a name means the present one. */
+    private CompletableFuture<Optional<Viewed>> bestView() {
+      if (!question.mayUseView()) {
         return completedFuture(Optional.empty());
       }
+      ViewCatalog catalog = backend.views().catalog();
+      return (named == null ? catalog.list() : catalog.confirmed())
+          .thenComposeAsync(this::bestAmong, workers);
+    }
+
+    private CompletableFuture<Optional<Viewed>> bestAmong(List<Defined> all) {
+      List<Source> sources = new ArrayList<>(List.of(Source.BUILT_IN));
+      all.forEach(
+          one ->
+              sources.add(
+                  new Source(
+                      one.definition().name(), one.views().get(0), one.definition().fromWindow())));
+      sources.removeIf(
+          one -> one.view().isObjective() || (named != null && !named.equals(one.name())));
+      Selection asked = named == null ? ViewAnswers.selectionOf(question) : askedOf(sources);
+      sources.removeIf(one -> !one.view().fits(asked));
+      if (sources.isEmpty()) {
+        return completedFuture(Optional.empty());
+      }
+
       CompletableFuture<RangeFacts.Stepped> facts = facts(Step.WHOLE);
       return facts
-          .thenCompose(found -> summaryOf(found.points(), fitting))
+          .thenCompose(
+              found -> summaryOf(found.points(), sources.stream().map(Source::view).toList()))
           .thenCombineAsync(
-              facts,
-              (kept, found) -> {
-                View view = kept.bestFor(asked, fitting).orElseThrow();
-                String name = Objects.requireNonNull(names.get(view));
-                return Optional.of(
-                    new Viewed(
-                        view,
-                        ViewAnswers.ofView(found.whole(), question, name, view, kept, latencies)));
-              },
-              workers);
+              facts, (kept, found) -> bestOf(sources, asked, found.whole(), kept), workers);
+    }
+
+    /** The named view's own conditions, but for the keys that the question narrows. */
+    private Selection askedOf(List<Source> found) {
+      if (found.isEmpty()) {
+        throw new Refusal(Refusal.NOT_FOUND, VIEW, "no view has that name");
+      }
+      View view = found.get(0).view();
+      Map<String, Set<String>> where = new HashMap<>(view.selection().where());
+      where.putAll(question.filter().conditions());
+      if (where.size() > Selection.MAX_CONDITIONS
+          || !view.fits(new Selection(question.by(), where))) {
+        throw Refusal.invalid(VIEW, "does not keep these keys and conditions apart");
+      }
+      return new Selection(question.by(), where);
+    }
+
+    /** Among equals, the first. */
+    private Optional<Viewed> bestOf(
+        List<Source> sources, Selection asked, RangeFacts facts, ViewSummaries kept) {
+      double most = sources.stream().mapToDouble(one -> kept.windowsOf(one.view())).max().orElse(0);
+      return sources.stream()
+          .filter(one -> kept.windowsOf(one.view()) == most)
+          .map(one -> ViewAnswers.ofView(facts, one, asked, kept, latencies))
+          .min(
+              Comparator.comparingLong(Viewed::width)
+                  .thenComparing(one -> regionsOf(one, facts, kept).isEmpty()));
+    }
+
+    /** Empty unless they are wanted, and the view has kept every region's rows. */
+    private Optional<List<BreakdownAnswer.Row>> regionsOf(
+        Viewed all, RangeFacts facts, ViewSummaries kept) {
+      return Optional.of(all.source())
+          .filter(source -> wantsRegions && source.view().fits(all.byRegion()))
+          .map(source -> ViewAnswers.ofView(facts, source, all.byRegion(), kept, latencies))
+          .filter(regions -> regions.width() == 0)
+          .map(regions -> regions.table().rows());
     }
 
     /** Only of these windows. One that is published meanwhile is already listed as missing. */
@@ -200,71 +238,83 @@ final class BreakdownReads {
               .summaryOf(points.get(0).from(), points.get(points.size() - 1).to(), views);
     }
 
-    /** It has regions only if the view keeps them apart. */
-    CompletableFuture<Series> seriesOf(Viewed viewed) {
-      String name = Objects.requireNonNull(viewed.answer.view());
-      BreakdownQuestion regions =
-          new BreakdownQuestion(List.of(Conditions.REGION), question.filter());
-      boolean hasRegions = viewed.view.fits(ViewAnswers.selectionOf(regions));
+    /** It has regions only if it has them exactly, in every point. */
+    CompletableFuture<Series> seriesOf(Viewed best, Step step) {
       return ranges.fairly(
           request,
           () ->
-              seriesOf(
-                  name,
-                  point ->
-                      summaryOf(List.of(point), List.of(viewed.view))
-                          .thenApplyAsync(
-                              kept -> {
-                                Function<BreakdownQuestion, BreakdownAnswer> answer =
-                                    asked ->
-                                        ViewAnswers.ofView(
-                                            point, asked, name, viewed.view, kept, latencies);
-                                return Series.Piece.of(
-                                    answer.apply(question),
-                                    hasRegions ? answer.apply(regions).rows() : List.of());
-                              },
-                              workers)));
+              facts(step)
+                  .thenCompose(
+                      facts ->
+                          inTurn(facts.points(), point -> pointOf(best, point))
+                              .thenApply(points -> seriesOf(best, facts, points))));
     }
 
-    CompletableFuture<Series> seriesOf(Scanner scans) {
-      return seriesOf(
-              null,
-              point ->
-                  scans
-                      .run(
-                          () ->
-                              backend.query(point.from(), point.to(), question.filter(), latencies))
-                      .thenApply(Series.Piece::of))
+    private CompletableFuture<ViewedPoint> pointOf(Viewed best, RangeFacts point) {
+      return summaryOf(List.of(point), List.of(best.source().view()))
+          .thenApplyAsync(
+              kept -> {
+                Viewed all =
+                    ViewAnswers.ofView(point, best.source(), best.asked(), kept, latencies);
+                return new ViewedPoint(all, regionsOf(all, point, kept));
+              },
+              workers);
+    }
+
+    private Series seriesOf(Viewed best, RangeFacts.Stepped facts, List<ViewedPoint> points) {
+      boolean hasRegions = points.stream().allMatch(point -> point.regions.isPresent());
+      return Series.of(
+          facts.outsidePoints(),
+          facts.step(),
+          points.stream()
+              .map(
+                  point ->
+                      Series.Piece.of(
+                          point.all.range(),
+                          point.all.table(),
+                          point.all.failedEvents(),
+                          hasRegions ? point.regions.orElseThrow() : List.of()))
+              .toList(),
+          SeriesQuestion::regionEventsOf,
+          best.source().name());
+    }
+
+    CompletableFuture<Series> seriesOf(Scanner scans, Step step) {
+      Function<Windows, CompletableFuture<Series.Piece>> scan =
+          point ->
+              scans
+                  .run(() -> backend.query(point.from(), point.to(), question.filter(), latencies))
+                  .thenApply(Series.Piece::of);
+      return backend
+          .rollups()
+          .steps(range.from(), range.to(), step)
+          .thenCompose(
+              steps ->
+                  inTurn(steps.points(), scan)
+                      .thenApply(
+                          pieces ->
+                              Series.of(
+                                  steps.outside(),
+                                  steps.step(),
+                                  pieces,
+                                  SeriesQuestion::regionEventsOf,
+                                  null)))
           .thenApply(
               series -> {
                 question.refuseIfExpired(series.windows(), series.missing());
                 return series;
               });
     }
-
-    private CompletableFuture<Series> seriesOf(
-        @Nullable String view, Function<RangeFacts, CompletableFuture<Series.Piece>> pieceOf) {
-      return facts(step)
-          .thenCompose(
-              facts ->
-                  inTurn(facts.points(), pieceOf)
-                      .thenApply(
-                          pieces ->
-                              Series.of(
-                                  facts,
-                                  pieces,
-                                  SeriesQuestion.regionEventsOf(
-                                      pieces.stream().map(Series.Piece::point).toList()),
-                                  view)));
-    }
   }
 
+  private record ViewedPoint(Viewed all, Optional<List<BreakdownAnswer.Row>> regions) {}
+
   /** One point after another, so that a request holds one place and one point's summaries. */
-  static <T> CompletableFuture<List<T>> inTurn(
-      List<RangeFacts> points, Function<RangeFacts, CompletableFuture<T>> read) {
+  static <P, T> CompletableFuture<List<T>> inTurn(
+      List<P> points, Function<P, CompletableFuture<T>> read) {
     List<T> found = new ArrayList<>();
     CompletableFuture<?> done = completedFuture(null);
-    for (RangeFacts point : points) {
+    for (P point : points) {
       done = done.thenCompose(before -> read.apply(point)).thenAccept(found::add);
     }
     return done.thenApply(last -> found);

@@ -106,7 +106,7 @@ public final class Routes {
     router.read(
         "/v1/series",
         (request, none) ->
-            request.query().containsKey("where")
+            request.query().containsKey("where") || request.query().containsKey(BreakdownReads.VIEW)
                 ? breakdowns.series(request)
                 : ofAll.handle(request, none));
     router.read("/v1/breakdown", (request, none) -> breakdowns.breakdown(request));

@@ -1,6 +1,10 @@
 package dev.magpie.server.api.routes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Slo;
 import dev.magpie.protocol.SloStatus;
 import dev.magpie.server.api.Backend;
@@ -18,19 +22,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/slos}: defines objectives, and tells how they stand. */
 record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
   void addTo(Router router) {
-    router.read("/v1/slos", (request, none) -> listed(backend.views().catalog().list()));
+    router.read("/v1/slos", (request, none) -> listed(backend.views().catalog().confirmed()));
     router.read(
         "/v1/slos/*",
         (request, name) ->
             ranges.scanning(
-                request,
-                workers,
-                none -> ranges.fairly(request, () -> status(request, name)),
-                SloStatus::lacks));
+                request, workers, none -> ranges.fairly(request, () -> status(request, name))));
     router.admin("PUT", "/v1/slos/*", this::set);
     router.admin(
         "DELETE",
@@ -55,7 +58,7 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
     return backend
         .views()
         .catalog()
-        .list()
+        .confirmed()
         .thenComposeAsync(
             all ->
                 status(
@@ -76,40 +79,83 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
     if (merchant != null && !defined.definition().merchants().contains(merchant)) {
       throw new Refusal(Refusal.NOT_FOUND, "merchant", "the objective does not list this merchant");
     }
-    String whose = Objects.requireNonNullElse(merchant, "");
     View view = defined.views().get(merchant == null ? 0 : 1);
+    Step step = request.parameter("step") == null ? null : RangeReads.stepOf(request);
     boolean hasRange = request.parameter("from") != null || request.parameter("to") != null;
-    Range range = hasRange ? new WindowParameters(backend).range(request) : periodOf(slo);
-    boolean stepped = request.parameter("step") != null;
+    Range asked = hasRange ? new WindowParameters(backend).range(request) : null;
+    // Any later window may hold late events of a range, so the latest is confirmed for every one.
     return backend
         .rollups()
-        .facts(range.from(), range.to(), stepped ? RangeReads.stepOf(request) : Step.WHOLE, whose)
+        .confirmedLatest()
+        .thenCompose(
+            latest ->
+                asked == null
+                    ? periodOf(slo, view, latest)
+                    : completedFuture(new Judged(asked, asked.from())))
+        .thenCompose(judged -> status(slo, merchant, view, judged, step));
+  }
+
+  /** The windows that are read, of which those before the first have no counts and are left out. */
+  private record Judged(Range read, long first) {}
+
+  private CompletableFuture<SloStatus> status(
+      Slo.Listed slo, @Nullable String merchant, View view, Judged judged, @Nullable Step step) {
+    String whose = Objects.requireNonNullElse(merchant, "");
+    Range read = judged.read;
+    Function<RangeFacts, CompletableFuture<SloStatus.Counts>> count =
+        point ->
+            countsOf(
+                slo,
+                view,
+                whose,
+                point.from() == judged.first ? read.from() : point.from(),
+                point.to());
+    return backend
+        .rollups()
+        .facts(read.from(), judged.first, read.to(), step == null ? Step.WHOLE : step, whose)
         .thenCompose(
             facts ->
-                BreakdownReads.inTurn(
-                        facts.points(),
-                        point ->
-                            backend
-                                .views()
-                                .summaryOf(point.from(), point.to(), List.of(view))
-                                .thenApplyAsync(
-                                    kept ->
-                                        ViewAnswers.countsOf(
-                                            kept, view, whose, point.from(), point.to()),
-                                    workers))
-                    .thenApply(counts -> SloStatus.of(slo, merchant, facts, counts, stepped)));
+                BreakdownReads.inTurn(facts.points(), count)
+                    .thenApply(counts -> SloStatus.of(slo, merchant, facts, counts, step != null)));
+  }
+
+  private CompletableFuture<SloStatus.Counts> countsOf(
+      Slo.Listed slo, View view, String whose, long from, long to) {
+    return backend
+        .views()
+        .summaryOf(from, to, List.of(view))
+        .thenApplyAsync(
+            kept -> ViewAnswers.countsOf(kept, view, slo.since(), whose, from, to), workers);
   }
 
   /**
-   * Up to the latest window, and no further back than the objective. An old start is a whole hour.
+   * Up to the latest window, and no further back than the objective. Of an old start only the whole
+   * hour is kept, so the period then begins with that hour, or where the counts in it begin.
    */
-  private Range periodOf(Slo.Listed slo) {
+  private CompletableFuture<Judged> periodOf(Slo.Listed slo, View view, long confirmed) {
     long windowMs = backend.layout().windowMs();
-    long latest = Math.max(backend.known().latest(), slo.since());
+    long latest = Math.max(confirmed, slo.since());
     long from = Math.max(slo.since(), latest - (slo.periodMs() - 1) / windowMs);
     Hours hours = new Hours(windowMs, Long.MIN_VALUE);
     boolean isOld = (latest - from) * windowMs >= SummaryWriter.RETENTION_MS - 1_800_000;
-    return new Range(
-        isOld ? Math.min(latest, hours.startOf(hours.hourOf(from - 1) + 1)) : from, latest);
+    Range read = new Range(isOld ? hours.startOf(hours.hourOf(from)) : from, latest);
+    if (read.from() >= slo.since()) {
+      return completedFuture(new Judged(read, read.from()));
+    }
+    // Another objective may have had the same events counted a little earlier.
+    long endOfHour = hours.startOf(hours.hourOf(from) + 1) - 1;
+    return countsOf(slo, view, "", read.from(), endOfHour)
+        .thenApply(
+            counts ->
+                new Judged(
+                    read,
+                    counts.missing().stream()
+                        .filter(
+                            run ->
+                                run.from() == read.from()
+                                    && run.reason().equals(Missing.BEFORE_FIRST))
+                        .mapToLong(run -> run.to() + 1)
+                        .findAny()
+                        .orElse(read.from())));
   }
 }

@@ -18,7 +18,7 @@ record ViewRoutes(Backend backend, Executor workers) {
 
   void addTo(Router router) {
     SharedAnswer list =
-        new SharedAnswer(() -> all(backend.views().catalog().list()), LIST_PAUSE_MS, workers);
+        new SharedAnswer(() -> all(backend.views().catalog().confirmed()), LIST_PAUSE_MS, workers);
     router.read("/v1/views", (request, none) -> list.get());
     router.admin(
         "PUT",

@@ -33,6 +33,8 @@ final class CutShortWindows {
   private final Executor threads;
   private final BooleanSupplier hasEnded;
   private final long end;
+  // Events may be kept for longer than their results.
+  private final List<Run> withoutResults;
   // Those of the windows that are not shown to be whole.
   private final Map<Long, Verdict> verdicts = new TreeMap<>();
   private final CompletableFuture<CutShortWindows> outcome = new CompletableFuture<>();
@@ -44,8 +46,10 @@ final class CutShortWindows {
     this.loop = loop;
     this.threads = threads;
     this.hasEnded = hasEnded;
-    this.next = span.keptFrom();
     this.end = span.keptEnd();
+    this.next = Math.max(span.keptFrom(), Math.min(end, feed.oldestKept()));
+    this.withoutResults =
+        RangeSummary.within(List.of(new Run(span.keptFrom(), next - 1)), span.keptFrom(), end);
   }
 
   /** Call it on the loop. It completes there, or never if the query ends before. */
@@ -57,7 +61,7 @@ final class CutShortWindows {
   }
 
   List<Run> runs(ScannedSeals seals) {
-    List<Run> runs = new ArrayList<>();
+    List<Run> runs = new ArrayList<>(withoutResults);
     verdicts.forEach(
         (window, verdict) -> {
           if (verdict.cutShort || seals.cutShort(window, verdict.events)) {

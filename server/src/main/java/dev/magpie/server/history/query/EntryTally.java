@@ -86,11 +86,12 @@ final class EntryTally {
       int size = selection.select(batch, entry.open());
       if (size > 0 && view != null) {
         view.add(new BatchColumns(batch, selection.decoded(), selection.leftOut()));
-        recorder.addSampled(selection.listFlagged(EventFlags.SAMPLED));
+        addDoubts(batch, selection.decoded());
       } else if (size > 0) {
         addMerchants(batch.list(), selection.decoded(), size);
         addRegions(batch.regions(), selection.decoded(), size);
-        addTotals(batch, selection.decoded(), size);
+        addSource(batch, size);
+        addDoubts(batch, selection.decoded());
       }
     }
   }
@@ -129,9 +130,13 @@ final class EntryTally {
     }
   }
 
-  private void addTotals(LoggedBatch batch, DecodedEvents events, int size) {
+  private void addSource(LoggedBatch batch, int size) {
     String source = batch.head().id().source();
     recorder.addSource(source, layout.rowStartOf(source) / layout.columns(), size);
+  }
+
+  private void addDoubts(LoggedBatch batch, DecodedEvents events) {
+    String source = batch.head().id().source();
     recorder.addRedated(selection.redated());
     recorder.addSampled(selection.listFlagged(EventFlags.SAMPLED));
     for (int i = selection.listFlagged(EventFlags.DOUBTFUL) - 1; i >= 0; i--) {

@@ -95,7 +95,11 @@ public final class Queries {
   public CompletableFuture<QueryAnswer> ask(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
     return ask(
-        from, to, filter, null, (covered, root) -> answerOf(covered, root.summary(), latencies));
+        from,
+        to,
+        filter,
+        null,
+        (covered, root) -> answerOf(covered, filter, root.summary(), latencies));
   }
 
   /** The same for a breakdown. */
@@ -108,7 +112,8 @@ public final class Queries {
                 to,
                 filter,
                 by,
-                (covered, root) -> new SplitRun.Found(factsOf(covered, root.summary()), root));
+                (covered, root) ->
+                    new SplitRun.Found(factsOf(covered, filter, root.summary()), root));
     return new SplitRun(question, latencies, scanner, threads, new CompletableFuture<>()).start();
   }
 
@@ -202,7 +207,7 @@ public final class Queries {
             top.unlistedUpper() + events);
   }
 
-  private RangeFacts factsOf(QueryRun.Covered covered, QuerySummary root) {
+  private RangeFacts factsOf(QueryRun.Covered covered, EventFilter filter, QuerySummary root) {
     WindowRuns span = covered.span();
     List<RangeSummary.Run> cutShort = new ArrayList<>(covered.cutShort());
     List<RangeSummary.Run> markedByRestore = past.cutShort(span.keptFrom(), span.keptEnd() - 1);
@@ -214,18 +219,25 @@ public final class Queries {
         context.layout().endOf(span.to()),
         span.missing(covered.gaps()),
         WindowRuns.windowsOf(RangeSummary.union(cutShort)),
+        WindowRuns.windowsOf(covered.hiding()),
         covered.late(),
         covered.lateIsExact() && markedByRestore.isEmpty(),
-        covered.maybeLate(),
+        covered.unread() + (filter.datedByEvent() ? 0 : covered.lateAfter()),
+        0,
+        filter.datedByEvent()
+            ? 0
+            : Math.max(0, root.redated() - covered.late() + covered.lateAfter()),
         root.sampled(),
-        root.doubts().total());
+        root.doubts().total(),
+        // A scan does not look for early events unless it counts them.
+        false);
   }
 
   private QueryAnswer answerOf(
-      QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
-    RangeFacts range = factsOf(covered, root);
-    TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.maybeLate());
-    TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.maybeLate());
+      QueryRun.Covered covered, EventFilter filter, QuerySummary root, LatencyQuestion latencies) {
+    RangeFacts range = factsOf(covered, filter, root);
+    TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.unread());
+    TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.unread());
     LatencyQuestion.Answer timed = latencies.answer(root);
     return new QueryAnswer(
         range.from(),
@@ -236,6 +248,7 @@ public final class Queries {
         range.windows(),
         range.missing(),
         range.cutShort(),
+        range.lateHiddenIn(),
         root.events(),
         root.redated(),
         range.lateEvents(),

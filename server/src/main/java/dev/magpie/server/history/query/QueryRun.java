@@ -16,6 +16,7 @@ import dev.magpie.server.history.rollup.RedatedWindows;
 import dev.magpie.server.history.rollup.WindowRuns;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import dev.magpie.summary.WindowTally;
@@ -41,15 +42,19 @@ final class QueryRun {
    * The windows that the parts speak of.
    *
    * @param late how many of the filter's events were found to have come late for them
-   * @param maybeLate how many further late events were not looked at, and so may pass the filter
+   * @param lateAfter how many of those count after the range
+   * @param unread how many further events of their time were not looked at, and so may pass the
+   *     filter
    */
   record Covered(
       WindowRuns span,
       List<Gap> gaps,
       List<Run> cutShort,
+      List<Run> hiding,
       long late,
+      long lateAfter,
       boolean lateIsExact,
-      long maybeLate) {}
+      long unread) {}
 
   /** Some groups have counted windows that others no longer have, so the query must start over. */
   static final class Overtaken extends RuntimeException {
@@ -75,6 +80,9 @@ final class QueryRun {
   private final MissingGroups missing;
   private final ScannedSeals seals = new ScannedSeals();
   private ScannedDates dates = ScannedDates.NONE;
+  private long lateAfter;
+  // Some group no longer has the windows before this one, which a scan outside the range asked for.
+  private long expiredBelow = Long.MIN_VALUE;
 
   // The groups of which a window outside the range could not be scanned.
   private final Set<Integer> unsearched = new TreeSet<>();
@@ -112,7 +120,7 @@ final class QueryRun {
   CompletableFuture<Covered> scan(long first, long latest) {
     long from = range.from();
     long to = range.to();
-    WindowRuns published = WindowRuns.of(from, to, first, feed.oldestKept(), latest);
+    WindowRuns published = WindowRuns.of(from, to, first, context.firstWindow(), latest);
     List<GroupScan> groups =
         groupsToScan()
             .mapToObj(group -> new GroupScan(group, published.keptFrom(), published.keptEnd() - 1))
@@ -151,24 +159,36 @@ final class QueryRun {
   /** Late events are part of an answer that goes by their own time, so they cut nothing short. */
   private Covered covered(WindowRuns span, List<Run> marked) {
     List<Run> cutShort = new ArrayList<>(marked);
-    long last = span.keptEnd() - 1;
-    if (filter.datedByEvent()) {
-      unsearched.forEach(group -> missing.add(group, span.keptFrom(), last));
-    } else if (unsearched.isEmpty() && !redated.unsearched()) {
-      WindowTally late = dates.late().plus(redated.leftOut());
-      cutShort.addAll(LateEvents.cutShort(late.within(span.keptFrom(), last), dates.onTime()));
-    } else if (span.keptFrom() <= last) {
-      cutShort.add(new Run(span.keptFrom(), last));
+    List<Run> hiding = new ArrayList<>(redated.hiding());
+    Run kept = new Run(span.keptFrom(), span.keptEnd() - 1);
+    WindowTally late = dates.late().plus(redated.leftOut()).within(kept.from(), kept.to());
+    if (!unsearched.isEmpty() || redated.unsearched()) {
+      cutShort.add(kept);
+    } else if (!filter.datedByEvent()) {
+      cutShort.addAll(LateEvents.cutShort(late, dates.onTime()));
+    }
+    if (redated.strays() > LateEvents.slackOf(late, dates.onTime(), kept)) {
+      hiding.addAll(redated.straysIn());
     }
 
+    long unread = redated.leftOut().total() + redated.strays();
+    for (LateEvents.Strays expired : redated.earlyBefore(Math.min(expiredBelow, range.from()))) {
+      cutShort.add(new Run(expired.from(), expired.to()));
+      unread += expired.events();
+    }
     List<Gap> gaps = missing.gaps();
-    boolean exact =
+    return new Covered(
+        span,
+        gaps,
+        RangeSummary.within(cutShort, kept.from(), kept.to()),
+        RangeSummary.union(hiding),
+        dates.late().total(),
+        lateAfter,
         redated.exact()
             && unsearched.isEmpty()
             && gaps.isEmpty()
-            && span.firstExpired() == LateEvents.NO_WINDOW;
-    return new Covered(
-        span, gaps, cutShort, dates.late().total(), exact, redated.leftOut().total());
+            && span.firstExpired() == LateEvents.NO_WINDOW,
+        unread);
   }
 
   /** A source's events lie in one row of shards, which by default is one group. */
@@ -255,7 +275,7 @@ final class QueryRun {
       Member scanner =
           context.directory().view().members().get(scanners.get(failures % scanners.size()));
       if (entries.from() > next && !range.contains(next)) {
-        // Their events are no longer kept, and so are not asked for.
+        expiredBelow = Math.max(expiredBelow, entries.from());
         next = entries.from();
         goOn();
       } else if (entries.from() > next && mayStartOver) {
@@ -301,7 +321,9 @@ final class QueryRun {
     private void took(Scans.Part part) {
       seals.add(part);
       if (part.dates() != null) {
-        dates = dates.plus(ScannedDates.fromBytes(part.dates()));
+        ScannedDates found = ScannedDates.fromBytes(part.dates());
+        dates = dates.plus(found);
+        lateAfter += range.contains(next) ? 0 : found.late().total();
       }
       if (part.to() == lastOfStride()) {
         stride *= 2;

@@ -78,6 +78,6 @@ record SplitRun(
   }
 
   private BreakdownAnswer.Table rowsOf(Found found) {
-    return ViewAnswers.ofScan(question, found.root.view(), latencies);
+    return ViewAnswers.ofScan(question, found.range, found.root.view(), latencies);
   }
 }

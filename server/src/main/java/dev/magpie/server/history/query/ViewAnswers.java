@@ -1,5 +1,6 @@
 package dev.magpie.server.history.query;
 
+import com.google.common.primitives.Longs;
 import dev.magpie.protocol.Amounts;
 import dev.magpie.protocol.Bounds;
 import dev.magpie.protocol.BreakdownAnswer;
@@ -10,11 +11,13 @@ import dev.magpie.protocol.SloStatus;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.WindowRuns;
 import dev.magpie.server.result.publish.Results;
+import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.latency.CountBounds;
 import dev.magpie.summary.view.Breakdown;
 import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,29 +33,48 @@ public final class ViewAnswers {
   }
 
   static BreakdownAnswer.Table ofScan(
-      BreakdownQuestion question, ViewSummaries found, LatencyQuestion latencies) {
+      BreakdownQuestion question,
+      RangeFacts range,
+      ViewSummaries found,
+      LatencyQuestion latencies) {
     // The scan knows its gaps. Its parts are filed under any windows, also outside the range.
     View view = scanned(question.by());
     Breakdown rows =
-        found.breakdown(view, view.selection(), Long.MIN_VALUE, Long.MAX_VALUE, qsOf(latencies));
+        found.breakdownInDoubt(
+            view,
+            view.selection(),
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
+            range.doubtfulEvents(),
+            qsOf(latencies));
     // It has recorded only events that belong in a row, so their number is exact.
     long events =
         found.breakdown(view, Selection.of(), Long.MIN_VALUE, Long.MAX_VALUE).events().lower();
-    return tableOf(question, rows, latencies).among(events, 0);
+    return tableOf(question.by(), rows, latencies).top(question.top()).among(events, 0);
   }
 
   /** The summaries must be those of the range, and the view must fit. */
-  public static BreakdownAnswer ofView(
+  public static Viewed ofView(
       RangeFacts range,
-      BreakdownQuestion question,
-      String name,
-      View view,
+      Viewed.Source source,
+      Selection asked,
       ViewSummaries kept,
       LatencyQuestion latencies) {
-    Selection asked = selectionOf(question);
-    Breakdown rows = kept.breakdown(view, asked, range.from(), range.to(), qsOf(latencies));
-    RangeFacts told = range.ofView(missingIn(rows), !asked.where().isEmpty());
-    return BreakdownAnswer.of(told, name, null, tableOf(question, rows, latencies));
+    Breakdown rows =
+        kept.breakdownInDoubt(
+            source.view(),
+            asked,
+            range.from(),
+            range.to(),
+            range.doubtfulEvents(),
+            qsOf(latencies));
+    List<Missing> gaps = missingIn(rows, source.since(), kept.unfoldedFrom(source.view()));
+    return new Viewed(
+        source,
+        asked,
+        range.ofView(gaps, !asked.where().isEmpty()),
+        tableOf(asked.by(), rows, latencies),
+        boundsOf(rows.failedEvents()));
   }
 
   public static Selection selectionOf(BreakdownQuestion question) {
@@ -62,6 +84,12 @@ public final class ViewAnswers {
   /** Of an objective's view, for all its events or for a listed merchant. That may be empty. */
   public static SloStatus.Counts countsOf(
       ViewSummaries kept, View view, String merchant, long from, long to) {
+    return countsOf(kept, view, Long.MIN_VALUE, merchant, from, to);
+  }
+
+  /** The same for an objective whose first window is {@code since}. */
+  public static SloStatus.Counts countsOf(
+      ViewSummaries kept, View view, long since, String merchant, long from, long to) {
     Selection all = new Selection(List.of(), view.selection().where());
     Breakdown found =
         kept.breakdown(
@@ -70,26 +98,34 @@ public final class ViewAnswers {
             from,
             to);
     Breakdown.Row row = found.rows().isEmpty() ? null : found.rows().get(0);
+    List<Missing> gaps = missingIn(found, since, kept.unfoldedFrom(view));
     return row == null
-        ? new SloStatus.Counts(0, 0, 0, 0, missingIn(found))
+        ? new SloStatus.Counts(0, 0, 0, 0, gaps)
         : new SloStatus.Counts(
             row.events().lower(),
             row.badEvents(),
             row.slowEvents(),
             row.failedEvents().lower(),
-            missingIn(found));
+            gaps);
   }
 
-  private static List<Missing> missingIn(Breakdown found) {
-    return found.gaps().stream()
-        .map(
-            gap ->
-                new Missing(
-                    gap.from(),
-                    gap.to(),
-                    WindowRuns.reasonOf(gap),
-                    gap.shards().stream().boxed().toList()))
-        .toList();
+  /**
+   * A view lacks whole windows for three reasons: before its first, between, and not yet folded.
+   */
+  private static List<Missing> missingIn(Breakdown found, long since, long unfoldedFrom) {
+    List<Missing> missing = new ArrayList<>();
+    for (Gap gap : found.gaps()) {
+      long from =
+          gap.whole() ? Longs.constrainToRange(since, gap.from(), gap.to() + 1) : gap.from();
+      long end =
+          gap.whole() ? Longs.constrainToRange(unfoldedFrom, from, gap.to() + 1) : gap.to() + 1;
+      missing.add(new Missing(gap.from(), from - 1, Missing.BEFORE_FIRST, List.of()));
+      missing.add(
+          new Missing(
+              from, end - 1, WindowRuns.reasonOf(gap), gap.shards().stream().boxed().toList()));
+      missing.add(new Missing(end, gap.to(), Missing.NOT_FOLDED, List.of()));
+    }
+    return missing.stream().filter(run -> run.from() <= run.to()).toList();
   }
 
   private static double[] qsOf(LatencyQuestion latencies) {
@@ -97,12 +133,10 @@ public final class ViewAnswers {
   }
 
   private static BreakdownAnswer.Table tableOf(
-      BreakdownQuestion question, Breakdown found, LatencyQuestion latencies) {
+      List<String> by, Breakdown found, LatencyQuestion latencies) {
     double[] qs = qsOf(latencies);
     List<BreakdownAnswer.Row> rows = found.rows().stream().map(row -> rowOf(row, qs)).toList();
-    return new BreakdownAnswer.Table(
-            question.by(), boundsOf(found.events()), rows, found.unlistedUpper())
-        .top(question.top());
+    return new BreakdownAnswer.Table(by, boundsOf(found.events()), rows, found.unlistedUpper());
   }
 
   private static BreakdownAnswer.Row rowOf(Breakdown.Row row, double[] qs) {

@@ -12,6 +12,7 @@ import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.GroupLog;
 import dev.magpie.server.group.owner.GroupRequests;
+import dev.magpie.server.history.rollup.RedatedWindows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,11 +53,11 @@ public final class Replays {
    */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
       int group, long from, long to, EventFilter filter) {
-    return open(group, new Windows(from, to), new Windows(from, to), filter, true, bytes -> {});
+    return open(group, new Windows(from, to), RedatedWindows.NONE, filter, true, bytes -> {});
   }
 
   /**
-   * The same, but it reads on through the windows around the range, as far as those are kept.
+   * The same, but it reads on through the windows around the range that hold its events.
    *
    * @param described whether the events keep their labels and amounts
    * @param room is told how much the replay is about to hold, and may throw a refusal
@@ -64,10 +65,11 @@ public final class Replays {
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
       int group,
       Windows range,
-      Windows read,
+      RedatedWindows around,
       EventFilter filter,
       boolean described,
       LongConsumer room) {
+    Windows read = around.spanWith(range);
     GroupLog log = new GroupLog(context, group);
 
     return Retry.within(
@@ -77,7 +79,7 @@ public final class Replays {
                 sealedThrough(group, read.to())
                     .thenCompose(
                         end ->
-                            firstToRead(log, range, read, end)
+                            firstToRead(log, range, around, end)
                                 .thenCompose(first -> log.scanWindows(first, read.to(), end))))
         .thenApply(
             scan ->
@@ -109,13 +111,19 @@ public final class Replays {
   }
 
   /** Never after the range's first, so that a range which has expired is refused. */
-  private CompletableFuture<Long> firstToRead(GroupLog log, Windows range, Windows read, long end) {
+  private CompletableFuture<Long> firstToRead(
+      GroupLog log, Windows range, RedatedWindows around, long end) {
+    Windows read = around.spanWith(range);
     long first = Math.max(range.from(), context.firstWindow());
     return read.from() >= range.from()
         ? CompletableFuture.completedFuture(first)
         : log.firstIndex()
             .thenCompose(index -> log.firstWholeWindow(index, end))
-            .thenApply(kept -> Math.min(first, Math.max(kept, read.from())));
+            .thenApply(
+                kept -> {
+                  around.refuseIfExpired(Math.min(first, kept));
+                  return Math.min(first, Math.max(kept, read.from()));
+                });
   }
 
   private CompletableFuture<Long> sealedThrough(int group, long window) {

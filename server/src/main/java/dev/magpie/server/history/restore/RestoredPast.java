@@ -9,6 +9,7 @@ import dev.magpie.protocol.Restore.Run;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.contracts.runtime.SharedQuestion;
@@ -31,6 +32,7 @@ public final class RestoredPast {
   private static final long LOOK_PAUSE_MS = 20;
   private static final long WATCH_PAUSE_MS = 2000;
   private static final long PATIENCE_MS = 2500;
+  private static final long MARKS_PATIENCE_MS = 500;
 
   private final Context context;
   private final Documents documents;
@@ -71,6 +73,16 @@ public final class RestoredPast {
               }
               return firstWindow();
             });
+  }
+
+  /**
+   * Asks the voters for a restore, which marks some of the cluster's own windows too. Without them
+   * none can end, so it does not wait long, and never fails.
+   */
+  public CompletableFuture<Void> lookForMarks() {
+    return restored.isPresent()
+        ? completedFuture(null)
+        : Futures.doneOrAfter(looks.ask(), loop, MARKS_PATIENCE_MS);
   }
 
   /** Keeps up with the voters from now on, so that a restore is served even once they are away. */

@@ -52,7 +52,7 @@ final class Archive {
   private final RestoredPast past;
   private final Loans loans;
   private final Cache<FixedRange, RangeSummary> cache;
-  private final Cache<FixedRange, LateEvents> redated;
+  private final Cache<FixedRange, Redated> redated;
   private final HistoryLog history;
   private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
@@ -71,7 +71,7 @@ final class Archive {
     this.feed = feed;
     this.history = new HistoryLog(context, feed, new Revisions(documents));
     this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
-    this.redated = cacheOf(context.heap().answers() / 2, late -> 300 + late.heapBytes());
+    this.redated = cacheOf(context.heap().answers() / 2, Redated::heapBytes);
     this.losses =
         new LossChecks(
             loop,
@@ -150,12 +150,12 @@ final class Archive {
    * What a range holds of other windows' events, if that is at hand. Every answer asks it of all
    * later windows, so it is cached apart from the far larger summaries.
    */
-  Optional<LateEvents> cachedRedatedIn(FixedRange range) {
+  Optional<Redated> cachedRedatedIn(FixedRange range) {
     return Optional.ofNullable(redated.getIfPresent(range));
   }
 
-  LateEvents redatedIn(FixedRange range, RangeSummary itsSummary) {
-    LateEvents held = itsSummary.lateEvents().withoutOwnWindows(itsSummary.from());
+  Redated redatedIn(FixedRange range, RangeSummary itsSummary) {
+    Redated held = Redated.of(itsSummary, LateEvents.horizonOf(context.layout().windowMs()));
     if (!hasLoss(itsSummary)) {
       redated.put(range, held);
     }

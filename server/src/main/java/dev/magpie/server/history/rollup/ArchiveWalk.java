@@ -7,15 +7,16 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
-import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One question's way through the archive. It reads a few summaries at a time, and gives up when it
@@ -25,6 +26,9 @@ final class ArchiveWalk {
   /** Over twice what any question needs while the blocks are stored. */
   private static final int MAX_READS = 1024;
 
+  /** Of those, so many may go to narrowing bounds that would hold without them. */
+  private static final int MAX_NARROWING_READS = 384;
+
   static final long MAX_MS = 10_000;
 
   private final Archive archive;
@@ -32,6 +36,7 @@ final class ArchiveWalk {
   private final Loop loop;
   private final long deadlineMs;
   private int reads;
+  private int narrowingReads;
 
   ArchiveWalk(Archive archive, Loans.Loan loan, long askedMs) {
     this.archive = archive;
@@ -51,14 +56,45 @@ final class ArchiveWalk {
   }
 
   /**
+   * What the ranges hold of other windows' events, in order. One that is too vague is replaced by
+   * its children, as far as those are kept and the reads suffice.
+   */
+  CompletableFuture<List<Redated>> redatedIn(
+      List<? extends FixedRange> ranges, Predicate<Redated> isVague) {
+    List<Redated> found = new ArrayList<>();
+    return visitRedated(
+            ranges,
+            (range, held) -> {
+              boolean splits = isVague.test(held) && maySplit(range);
+              if (!splits) {
+                found.add(held);
+              }
+              return splits;
+            })
+        .thenApply(
+            done ->
+                found.stream()
+                    .sorted(Comparator.comparingLong(one -> one.windows().from()))
+                    .toList());
+  }
+
+  private boolean maySplit(FixedRange range) {
+    if (range.end() - range.start() == 1 || !archive.canSplit(range)) {
+      return false;
+    }
+    narrowingReads += archive.childrenOf(range).size();
+    return narrowingReads <= MAX_NARROWING_READS;
+  }
+
+  /**
    * Shows what each range holds of other windows' events, and folds nothing. It goes on to the
    * children of a range that is not stored, or for which the visitor returns true.
    */
   CompletableFuture<Void> visitRedated(
-      List<? extends FixedRange> ranges, BiPredicate<FixedRange, LateEvents> visitor) {
+      List<? extends FixedRange> ranges, BiPredicate<FixedRange, Redated> visitor) {
     List<FixedRange> unread = new ArrayList<>();
     List<FixedRange> children = new ArrayList<>();
-    BiConsumer<FixedRange, Optional<LateEvents>> visit =
+    BiConsumer<FixedRange, Optional<Redated>> visit =
         (range, held) -> {
           if (held.isEmpty() || visitor.test(range, held.get())) {
             children.addAll(archive.childrenOf(range));

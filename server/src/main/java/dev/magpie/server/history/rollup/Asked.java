@@ -1,8 +1,20 @@
 package dev.magpie.server.history.rollup;
 
-/** A reader's question, in a form that can be sent to another node. Both ends are included. */
+/**
+ * A reader's question, in a form that can be sent to another node. Both ends are included.
+ *
+ * @param skipped so many of the first windows are read only because they share a summary with
+ *     others
+ */
 record Asked(
-    Kind kind, long from, long to, Step step, LatencyQuestion latencies, String merchant, int top) {
+    Kind kind,
+    long from,
+    long to,
+    Step step,
+    LatencyQuestion latencies,
+    String merchant,
+    int top,
+    long skipped) {
   enum Kind {
     ROLLUP,
     MERCHANT,
@@ -18,9 +30,25 @@ record Asked(
     this(kind, from, to, Step.ofWindows(1), latencies, "", 0);
   }
 
+  Asked(
+      Kind kind,
+      long from,
+      long to,
+      Step step,
+      LatencyQuestion latencies,
+      String merchant,
+      int top) {
+    this(kind, from, to, step, latencies, merchant, top, 0);
+  }
+
   /** If not, the windows after its range are not read. */
   boolean tellsOfLateEvents() {
     return kind != Kind.BUCKETS && kind != Kind.SUMMARY;
+  }
+
+  /** If not, the windows before its range are not read. */
+  boolean tellsOfEarlyEvents() {
+    return kind == Kind.FACTS;
   }
 
   Question about(WindowRuns span) {
@@ -31,7 +59,7 @@ record Asked(
       case BUCKETS -> new LatencyBuckets.Of(span);
       case REPORT, CSV_REPORT -> new ReportQuestion(span, step, top, kind == Kind.CSV_REPORT);
       case SUMMARY -> new SummaryQuestion(span);
-      case FACTS -> new FactsQuestion(span, step, merchant);
+      case FACTS -> new FactsQuestion(span, from + skipped, step, merchant);
     };
   }
 }

@@ -1,6 +1,8 @@
 package dev.magpie.server.history.rollup;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.summary.RangeSummary.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -40,6 +42,25 @@ record Grid(long step, List<FixedRange> parts, LongUnaryOperator pointOf) {
         return new Grid(windows, span.parts(hours, byHours, level, pointEnd), pointOf);
       }
     }
+  }
+
+  /** One point, of the parts of which a rollup is folded. */
+  static Grid whole(WindowRuns span, Hours hours) {
+    return new Grid(span.end() - span.from(), List.copyOf(span.parts(hours)), window -> 0);
+  }
+
+  /** The windows of each point, in order. */
+  List<Run> points(Hours hours) {
+    List<Run> points = new ArrayList<>();
+    for (FixedRange part : parts) {
+      long from = hours.firstWindow() + part.start();
+      boolean continues = !points.isEmpty() && pointAt(from - 1) == pointAt(from);
+      points.add(
+          new Run(
+              continues ? points.remove(points.size() - 1).from() : from,
+              hours.firstWindow() + part.end() - 1));
+    }
+    return points;
   }
 
   long pointAt(long window) {

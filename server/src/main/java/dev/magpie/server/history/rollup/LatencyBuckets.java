@@ -1,5 +1,6 @@
 package dev.magpie.server.history.rollup;
 
+import dev.magpie.protocol.Lacks;
 import dev.magpie.server.Context;
 import dev.magpie.server.history.rollup.Rollups.Answer;
 import dev.magpie.summary.latency.LatencySummary;
@@ -30,7 +31,7 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
                   part.forEachRegion((region, latencies) -> sum.add(region, countsOf(latencies))))
 
           // A counter cannot tell what it lacks.
-          .thenApply(done -> Answer.of(sum, List.of(), List.of()));
+          .thenApply(done -> Answer.of(sum, Lacks.NOTHING));
     }
   }
 

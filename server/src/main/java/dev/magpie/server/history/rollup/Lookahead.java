@@ -1,65 +1,72 @@
 package dev.magpie.server.history.rollup;
 
 import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import dev.magpie.summary.WindowTally;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What the windows after a range hold of its events. Beside its own summaries, an answer depends on
- * nothing else.
+ * What the windows around a range hold of its events. Beside its own summaries, an answer depends
+ * on nothing else.
  *
+ * @param isRead false if they cannot be read just now, and so may hold anything
  * @param late by their own window
- * @param exact false if those windows may hold more
- * @param cutShort windows of the range that are not shown to be whole for another reason
+ * @param gaps those of the later windows
  */
 record Lookahead(
-    WindowTally late, SortedMap<LateEvents.Key, Long> named, boolean exact, List<Run> cutShort) {
-  /** For a range whose later windows cannot be read just now. */
-  static Lookahead unread(WindowRuns range) {
+    boolean isRead,
+    WindowTally late,
+    SortedMap<LateEvents.Key, Long> named,
+    List<Drift> drifts,
+    List<Gap> gaps,
+    BlindSpots blind) {
+
+  static Lookahead unread(BlindSpots blind) {
     return new Lookahead(
-        WindowTally.NONE,
-        LateEvents.NONE.named(),
-        false,
-        range.keptFrom() < range.keptEnd()
-            ? List.of(new Run(range.keptFrom(), range.keptEnd() - 1))
-            : List.of());
+        false, WindowTally.NONE, LateEvents.NONE.named(), List.of(), List.of(), blind);
   }
 
-  /**
-   * Reads a few dozen summaries at most, however far the later windows reach.
-   *
-   * @param cutShort a restore's marks. Only the old cluster knew all late events of those windows
-   */
+  /** Reads a few dozen summaries, however far the others reach, and more only for their drifts. */
   static CompletableFuture<Lookahead> read(
-      WindowRuns range, WindowRuns later, List<Run> cutShort, Hours hours, ArchiveWalk walk) {
-    long from = range.from();
-    long to = range.to();
-    long lastExact = to + LateEvents.horizonOf(hours.windowMs());
-    List<LateEvents> parts = new ArrayList<>();
-    return walk.visitRedated(
-            later.parts(hours),
-            (part, redated) -> {
-              parts.add(redated);
-              return false;
-            })
+      Run range,
+      WindowRuns earlier,
+      WindowRuns later,
+      BlindSpots blind,
+      Hours hours,
+      ArchiveWalk walk) {
+    List<FixedRange> around = new ArrayList<>(later.parts(hours));
+    around.addAll(earlier.parts(hours));
+    return walk.redatedIn(around, held -> held.blursEdgeOf(range))
         .thenApply(
-            done -> {
-              LateEvents all = LateEvents.sum(parts);
+            parts -> {
+              LateEvents all = LateEvents.sum(parts.stream().map(Redated::held).toList());
+              List<Gap> gaps = new ArrayList<>(later.expiredGaps());
+              parts.stream()
+                  .filter(part -> part.windows().from() > range.to())
+                  .forEach(part -> gaps.addAll(part.gaps()));
+              gaps.sort(Comparator.comparingLong(Gap::from));
               return new Lookahead(
-                  all.late().within(from, to),
-                  LateEvents.within(all.named(), from, to),
-                  cutShort.isEmpty()
-                      && later.firstExpired() > lastExact
-                      && parts.stream().noneMatch(part -> part.mayHide(from, to, lastExact)),
-                  cutShort);
+                  true,
+                  all.late().within(range.from(), range.to()),
+                  LateEvents.within(all.named(), range.from(), range.to()),
+                  parts.stream()
+                      .flatMap(part -> part.drifts().stream())
+                      .filter(drift -> drift.mayBelongTo(range))
+                      .toList(),
+                  gaps,
+                  blind);
             });
   }
 
   long heapBytes() {
-    return late.heapBytes() + 400L * named.size() + 40L * cutShort.size();
+    return late.heapBytes()
+        + 400L * named.size()
+        + 128L * (drifts.size() + gaps.size())
+        + blind.heapBytes();
   }
 }

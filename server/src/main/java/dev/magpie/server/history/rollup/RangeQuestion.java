@@ -1,8 +1,7 @@
 package dev.magpie.server.history.rollup;
 
-import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Rollup;
-import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.history.rollup.Rollups.Answer;
@@ -10,6 +9,7 @@ import dev.magpie.server.result.publish.Results;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.TopKeys;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The top merchants and the percentiles of a range. */
@@ -18,27 +18,20 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
   public CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     RangeMerger merger = new RangeMerger(context);
-    LateTally late = new LateTally(span, context.layout().windowMs(), merchant -> false);
-    return walk.forEach(
-            span.parts(Hours.of(context)),
-            part -> {
-              merger.add(part);
-              late.add(part);
-            })
+    return new RangeDoubt(context, span, Grid.whole(span, Hours.of(context)), Set.of())
+        .read(walk, later, (part, step) -> merger.add(part))
         .thenCompose(
-            done -> {
-              boolean empty = merger.isEmpty();
+            doubt -> {
               RangeSummary root =
-                  empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
-              List<Missing> missing = span.missing(empty ? List.of() : root.gaps());
+                  merger.isEmpty()
+                      ? RangeSummary.unknown(context.foldSettings(), span.from())
+                      : merger.fold();
               return publishedRegions(root, walk)
-                  .thenCombine(
-                      later.thenAccept(late::finish),
-                      (published, finished) ->
-                          rollupOf(
-                              context, root, missing, late, latencies.answer(root, published)));
+                  .thenApply(
+                      published ->
+                          rollupOf(doubt.whole().facts(), root, latencies.answer(root, published)));
             })
-        .thenApply(rollup -> Answer.of(rollup, rollup.missing(), rollup.cutShort()));
+        .thenApply(rollup -> Answer.of(rollup, rollup.lacks()));
   }
 
   /** A range of one window says what its result does, even if its summary was stored with less. */
@@ -49,27 +42,23 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
         : CompletableFuture.completedFuture(List.of());
   }
 
-  private Rollup rollupOf(
-      Context context,
-      RangeSummary root,
-      List<Missing> missing,
-      LateTally late,
-      LatencyQuestion.Answer timed) {
+  private static Rollup rollupOf(
+      RangeFacts range, RangeSummary root, LatencyQuestion.Answer timed) {
     TopKeys top = root.top(WindowResult.TOP);
-    Layout layout = context.layout();
     return new Rollup(
-        span.from(),
-        span.to(),
-        layout.startOf(span.from()),
-        layout.endOf(span.to()),
-        Rollup.statusOf(missing),
-        span.windowsWithout(missing),
-        missing,
-        WindowRuns.windowsOf(late.cutShort()),
+        range.from(),
+        range.to(),
+        range.startMs(),
+        range.endMs(),
+        range.status(),
+        range.windows(),
+        range.missing(),
+        range.cutShort(),
+        range.lateHiddenIn(),
         root.events(),
         root.redated(),
-        late.events(),
-        late.isExact(),
+        range.lateEvents(),
+        range.lateEventsExact(),
         root.sampled(),
         root.failures().total(),
         Results.merchantsOf(top, root.sampled(), root.doubts()::leastOfMerchant),

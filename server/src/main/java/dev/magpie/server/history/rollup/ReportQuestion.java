@@ -2,10 +2,12 @@ package dev.magpie.server.history.rollup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Bounds;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.MerchantReport;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
@@ -16,12 +18,10 @@ import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.KeyCount;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The counts of a range's largest merchants in each of its steps. A rollup names them, and then
@@ -51,17 +51,19 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
             top -> {
               checkBytes(top, pointsOf(grid), context.heap());
               Set<String> listed = top.stream().map(KeyCount::name).collect(Collectors.toSet());
-              LateTally late = new LateTally(span, layout.windowMs(), listed::contains);
-              Table table = new Table(layout, grid, top.stream().map(KeyCount::key).toList(), late);
-              return late.addAll(walk, grid, later, table::add)
-                  .thenApply(missing -> encode(table.toReport(span, missing)));
+              Table table =
+                  new Table(layout, grid, top, new RangeDoubt(context, span, grid, listed));
+              return table
+                  .doubt
+                  .read(walk, later, table::add)
+                  .thenApply(done -> encode(table.toReport()));
             });
   }
 
   private Answer encode(MerchantReport report) {
     return new Answer(
         asCsv ? report.toCsv(MerchantReport::asText).getBytes(UTF_8) : Json.toBytes(report),
-        new Lacks(report.missing(), report.cutShort()));
+        new Lacks(report.missing(), report.cutShort(), report.lateHiddenIn()));
   }
 
   private long pointsOf(Grid grid) {
@@ -98,57 +100,42 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
   }
 
   private static final class Table {
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Column(long from, long[] lowers, long[] uppers, List<LateTally.Part> parts) {}
-
     private final Layout layout;
     private final Grid grid;
-    private final List<byte[]> names;
-    private final List<Column> columns = new ArrayList<>();
-    private final Set<Long> sampledPoints = new HashSet<>();
-    private final LateTally late;
+    private final List<byte[]> keys;
+    private final List<String> names;
+    private final RangeDoubt doubt;
+    // By step, and then by row.
+    private final long[][] lowers;
+    private final long[][] uppers;
 
-    Table(Layout layout, Grid grid, List<byte[]> names, LateTally late) {
-      this.late = late;
-      this.layout = layout;
+    Table(Layout layout, Grid grid, List<KeyCount> top, RangeDoubt doubt) {
       this.grid = grid;
-      this.names = names;
+      this.layout = layout;
+      this.keys = top.stream().map(KeyCount::key).toList();
+      this.names = top.stream().map(KeyCount::name).toList();
+      this.doubt = doubt;
+      this.lowers = new long[doubt.steps().size()][top.size()];
+      this.uppers = new long[doubt.steps().size()][top.size()];
     }
 
-    void add(RangeSummary part, LateTally.Part itsLate) {
-      long point = grid.pointAt(part.from());
-      if (part.sampled() > 0) {
-        sampledPoints.add(point);
-      }
-      if (columns.isEmpty() || grid.pointAt(part.from() - 1) != point) {
-        columns.add(
-            new Column(
-                part.from(), new long[names.size()], new long[names.size()], new ArrayList<>()));
-      }
-      Column column = columns.get(columns.size() - 1);
-      column.parts.add(itsLate);
-      List<KeyCount> counts = part.countsOf(names, name -> layout.columnOf(name, 0, name.length));
-      for (int i = 0; i < counts.size(); i++) {
-        column.lowers[i] +=
-            part.doubts().leastOfMerchant(counts.get(i).name(), counts.get(i).lower());
-        column.uppers[i] += counts.get(i).upper();
+    void add(RangeSummary part, int step) {
+      List<KeyCount> counts = part.countsOf(keys, name -> layout.columnOf(name, 0, name.length));
+      for (int row = 0; row < counts.size(); row++) {
+        lowers[step][row] += counts.get(row).lower();
+        uppers[step][row] += counts.get(row).upper();
       }
     }
 
-    MerchantReport toReport(WindowRuns span, List<Rollup.Missing> missing) {
-      List<RangeSummary.Run> cutShort = cutShort();
+    MerchantReport toReport() {
+      RangeFacts.Stepped facts = doubt.facts();
+      RangeFacts whole = facts.whole();
+      List<Rollup.Windows> cutShort = new ArrayList<>();
       List<MerchantReport.Point> points = new ArrayList<>();
-      for (int i = 0; i < columns.size(); i++) {
-        Column column = columns.get(i);
-        long end = i + 1 < columns.size() ? columns.get(i + 1).from : span.keptEnd();
-        points.add(
-            new MerchantReport.Point(
-                layout.startOf(column.from),
-                layout.startOf(end),
-                statusOf(grid.pointAt(column.from), missing, cutShort),
-                IntStream.range(0, names.size()).mapToObj(row -> countIn(column, row)).toList()));
+      for (int step = 0; step < lowers.length; step++) {
+        points.add(pointOf(step, cutShort));
       }
-      missing.stream()
+      whole.missing().stream()
           .filter(Rollup.Missing::whole)
           .map(
               run ->
@@ -157,47 +144,44 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
           .forEach(points::add);
       points.sort(Comparator.comparingLong(MerchantReport.Point::startMs));
       return new MerchantReport(
-          missing, WindowRuns.windowsOf(cutShort), late.events(), late.isExact(), points);
+          whole.missing(),
+          Rollup.Windows.joined(cutShort),
+          facts.lacks().lateHiddenIn(),
+          whole.lateEvents(),
+          doubt.whole().namesAllLateEvents(),
+          points);
     }
 
-    /** By all events, and then each step that is left by the events of each of its rows. */
-    private List<RangeSummary.Run> cutShort() {
-      List<RangeSummary.Run> runs = new ArrayList<>(late.cutShort());
-      for (Column column : columns) {
-        if (column.parts.stream().allMatch(part -> part.cutShort().isEmpty())
-            && IntStream.range(0, names.size())
-                .anyMatch(
-                    row -> LateTally.mayBeShort(column.parts, nameOf(row), column.lowers[row]))) {
-          column.parts.forEach(part -> runs.add(part.run()));
-        }
+    /**
+     * A step is judged by all events, and by those of each row. Its marks are added to the list.
+     */
+    private MerchantReport.Point pointOf(int step, List<Rollup.Windows> cutShort) {
+      RunDoubt one = doubt.steps().get(step);
+      RangeFacts all = one.facts();
+      List<Rollup.Windows> marks = all.cutShort();
+      List<MerchantReport.Count> counts = new ArrayList<>();
+      boolean hasForeign = false;
+      for (int row = 0; row < names.size(); row++) {
+        String name = names.get(row);
+        long lower = lowers[step][row];
+        RangeFacts own =
+            one.factsOf(name, marks.isEmpty() ? one.cutShortFor(name, lower) : List.of());
+        marks = marks.isEmpty() ? own.cutShort() : marks;
+        hasForeign |= Math.min(lower, own.foreignEvents()) > lower / 100;
+        Bounds bounds = own.withLate(new Bounds(lower, uppers[step][row]));
+        counts.add(new MerchantReport.Count(name, bounds.lower(), bounds.upper()));
       }
-      return RangeSummary.union(runs);
-    }
-
-    private String nameOf(int row) {
-      return new String(names.get(row), UTF_8);
-    }
-
-    private MerchantReport.Count countIn(Column column, int row) {
-      String name = nameOf(row);
-      long uncounted = column.parts.stream().mapToLong(part -> part.uncountedOf(name)).sum();
-      return new MerchantReport.Count(name, column.lowers[row], column.uppers[row] + uncounted);
-    }
-
-    /** The worst reason for which an upper bound may be below the real traffic. */
-    private String statusOf(
-        long point, List<Rollup.Missing> missing, List<RangeSummary.Run> cutShort) {
-      if (missing.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
-        return WindowResult.PARTIAL;
-      }
-      if (cutShort.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
-        return "cut_short";
-      }
-      return sampledPoints.contains(point) ? "sampled" : WindowResult.COMPLETE;
-    }
-
-    private boolean touches(long from, long to, long point) {
-      return grid.pointAt(from) <= point && point <= grid.pointAt(to);
+      cutShort.addAll(marks);
+      // A day whose first hours have expired is partial, though its step begins after them.
+      long point = grid.pointAt(all.from());
+      List<Rollup.Missing> missing =
+          doubt.whole().facts().missing().stream()
+              .filter(run -> grid.pointAt(run.from()) <= point && point <= grid.pointAt(run.to()))
+              .toList();
+      String status = new Lacks(missing, marks, all.lateHiddenIn()).word(all.sampledEvents());
+      boolean isRedated = hasForeign && status.equals(WindowResult.COMPLETE);
+      return new MerchantReport.Point(
+          all.startMs(), all.endMs(), isRedated ? MerchantReport.REDATED : status, counts);
     }
   }
 }

@@ -10,7 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
-import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.protocol.Series;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
@@ -51,17 +51,18 @@ public final class Rollups {
   /** A summary lists hardly more merchants. */
   private static final int MAX_REPORTED = 4000;
 
-  /** A node that lacks a result for so long after its window's end may be out of touch. */
-  private static final long OVERDUE_MS = 1000;
-
   public static final int MAX_DAYS = 400;
   public static final int MAX_WAITING = 32;
   static final String BUSY = "this node is busy with other ranges";
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */
   public record Answer(byte[] json, Lacks lacks) {
-    static Answer of(Object value, List<Missing> missing, List<Windows> cutShort) {
-      return new Answer(Json.toBytes(value), new Lacks(missing, cutShort));
+    static Answer of(Object value, Lacks lacks) {
+      return new Answer(Json.toBytes(value), lacks);
+    }
+
+    static Answer of(StoredSummary stored) {
+      return of(stored, new Lacks(stored.missing(), List.of(), List.of()));
     }
 
     /** Lost windows may come back with a node that was given up. */
@@ -79,9 +80,10 @@ public final class Rollups {
    *
    * @param latest the last window that is searched for the range's late events
    * @param isCurrent false if later ones than that may be published, unknown to this node
-   * @param cutShort the range's windows that a restore has marked
+   * @param looksBack whether the windows before the range are searched for its early events
    */
-  private record Posed(Question question, long latest, boolean isCurrent, List<Run> cutShort) {}
+  private record Posed(
+      Question question, long latest, boolean isCurrent, boolean looksBack, BlindSpots blind) {}
 
   /** An answer stays good while new windows bring no late event of its range. */
   private record Known(Posed posed, Lookahead later, Answer answer) {
@@ -163,8 +165,35 @@ public final class Rollups {
   /** For an answer that takes its counts from elsewhere. The merchant may be empty. */
   public CompletableFuture<RangeFacts.Stepped> facts(
       long from, long to, Step leastStep, String merchant) {
-    return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0))
+    return facts(from, from, to, leastStep, merchant);
+  }
+
+  /** The same, but only of the windows from {@code first} on, whose hour may be kept only whole. */
+  public CompletableFuture<RangeFacts.Stepped> facts(
+      long from, long first, long to, Step leastStep, String merchant) {
+    return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0, first - from))
         .thenApply(answer -> Json.read(answer.json(), RangeFacts.Stepped.class));
+  }
+
+  /** The latest window that any node may have shown. It fails with 503 if that is not known. */
+  public CompletableFuture<Long> confirmedLatest() {
+    return Retry.refusing(feed.confirmedLatest());
+  }
+
+  /** The points of a series that is read from elsewhere, even if no summary of them is kept. */
+  public CompletableFuture<Series.Steps> steps(long from, long to, Step leastStep) {
+    checkLength(from, to, 0);
+    return (to > feed.latest() ? confirmedLatest() : completedFuture(to))
+        .thenCompose(latest -> past.lookFor(from))
+        .thenApply(
+            first -> {
+              WindowRuns span = spanOf(from, to).published();
+              Grid grid = Grid.of(span, leastStep, Hours.of(context));
+              return new Series.Steps(
+                  RangeFacts.unread(context.layout(), from, to, span.missing(List.of())),
+                  grid.step(),
+                  WindowRuns.windowsOf(grid.points(Hours.of(context))));
+            });
   }
 
   public CompletableFuture<Answer> report(
@@ -179,7 +208,7 @@ public final class Rollups {
   public CompletableFuture<Answer> summary(long from, long to) {
     return ask(new Asked(Kind.SUMMARY, from, to, USUAL))
         .thenCompose(answer -> views.addTo(Json.read(answer.json(), StoredSummary.class)))
-        .thenApply(stored -> Answer.of(stored, stored.missing(), List.of()));
+        .thenApply(Answer::of);
   }
 
   /**
@@ -191,7 +220,7 @@ public final class Rollups {
     if (findsAll) {
       return confirmIfOverdue().thenCompose(latest -> searchRedated(from, to, true));
     }
-    return isCurrentFor(to)
+    return isCurrent()
         .thenCompose(
             isCurrent ->
                 isCurrent
@@ -199,26 +228,25 @@ public final class Rollups {
                     : completedFuture(RedatedWindows.UNSEARCHED));
   }
 
-  /** Asks the publisher for the latest window, unless the next one is not yet expected. */
+  /** Asks the publisher for the latest window, unless the next one has not ended. */
   private CompletableFuture<Long> confirmIfOverdue() {
     long latest = feed.latest();
-    return context.timeMs() < context.layout().endOf(latest + 1) + OVERDUE_MS
+    return context.timeMs() < context.layout().endOf(latest + 1)
         ? completedFuture(latest)
         : feed.confirmedLatest();
   }
 
-  /** Whether this node knows the published windows that may hold late events of this one. */
-  private CompletableFuture<Boolean> isCurrentFor(long window) {
-    return window <= feed.latest() - LateEvents.horizonOf(context.layout().windowMs())
-        ? completedFuture(true)
-        : confirmIfOverdue().handle((latest, failure) -> failure == null);
+  /** Whether this node knows all published windows, any of which may hold a range's late events. */
+  private CompletableFuture<Boolean> isCurrent() {
+    return confirmIfOverdue().handle((latest, failure) -> failure == null);
   }
 
   private CompletableFuture<RedatedWindows> searchRedated(long from, long to, boolean findsAll) {
     long first = context.firstWindow();
     long latest = feed.latest();
+    BlindSpots blind = blindSpotsFrom(from);
     RedatedWindows.Search search =
-        new RedatedWindows.Search(from, to, findsAll, Hours.of(context), archive::canSplit);
+        new RedatedWindows.Search(from, to, findsAll, Hours.of(context), blind, archive::canSplit);
     WindowRuns after = spanOf(Math.max(first, Math.min(to, latest) + 1), latest);
     WindowRuns before =
         spanOf(first, findsAll ? Math.max(first - 1, Math.min(from - 1, latest)) : first - 1);
@@ -236,7 +264,9 @@ public final class Rollups {
             loop)
         .handle(
             (done, failure) ->
-                failure == null ? search.found() : RedatedWindows.anyOf(after, before));
+                failure == null
+                    ? search.found()
+                    : RedatedWindows.anyOf(blind.after(to, List.of()), after, before));
   }
 
   /** In windows. */
@@ -258,11 +288,9 @@ public final class Rollups {
     return LargeSummaries.isBeyondHeap(failure) || Loans.isShortage(failure);
   }
 
-  private CompletableFuture<Answer> askHere(Asked asked) {
-    long from = asked.from();
-    long to = asked.to();
+  private void checkLength(long from, long to, long spare) {
     WindowRuns.checkStart(from, context.layout());
-    if (to < from || to - from >= longestRange(context.layout())) {
+    if (to < from || to - from >= longestRange(context.layout()) + spare) {
       throw Refusal.invalid(
           "to",
           "must end a range of 1 to %d windows: %d days. This one begins with window %d, at %s"
@@ -272,11 +300,19 @@ public final class Rollups {
                   from,
                   Instant.ofEpochMilli(context.layout().startOf(from))));
     }
+  }
+
+  private CompletableFuture<Answer> askHere(Asked asked) {
+    long from = asked.from();
+    long to = asked.to();
+    // An objective's longest period may begin within an hour, which is then read whole.
+    checkLength(
+        from, to, asked.kind() == Kind.FACTS ? Hours.HOUR_MS / context.layout().windowMs() : 0);
     // "Not published" is never said from a view that may lag.
     CompletableFuture<Boolean> current =
         to > feed.latest()
             ? feed.confirmedLatest().thenApply(latest -> true)
-            : asked.tellsOfLateEvents() ? isCurrentFor(to) : completedFuture(true);
+            : asked.tellsOfLateEvents() ? isCurrent() : completedFuture(true);
     return current.thenCompose(
         isCurrent ->
             past.lookFor(from).thenComposeAsync(earliest -> answer(asked, isCurrent), loop));
@@ -314,7 +350,8 @@ public final class Rollups {
             question,
             looksAhead ? feed.latest() : Long.MIN_VALUE,
             isCurrent,
-            past.cutShort(span.from(), span.to()));
+            asked.tellsOfEarlyEvents() && !hasExpired,
+            blindSpotsFrom(span.from()));
     Known known = answers.getIfPresent(question);
     if (known != null && known.posed.equals(posed)) {
       return completedFuture(known.answer);
@@ -333,6 +370,13 @@ public final class Rollups {
     waiting.add(new Waiting(question, () -> run(posed, askedMs, outcome)));
     startNext();
     return outcome;
+  }
+
+  private BlindSpots blindSpotsFrom(long window) {
+    return BlindSpots.of(
+        LateEvents.horizonOf(context.layout().windowMs()),
+        past.cutShort(window, Long.MAX_VALUE),
+        feed.latest());
   }
 
   /** On a small heap, one report takes the share of both. */
@@ -381,7 +425,10 @@ public final class Rollups {
     }
     WindowRuns span = posed.question.span();
     WindowRuns later = spanOf(span.keptEnd(), Math.max(span.keptEnd() - 1, posed.latest));
-    return Lookahead.read(span, later, posed.cutShort, Hours.of(context), walk)
+    long first = posed.looksBack ? Math.min(past.firstWindow(), span.from()) : span.from();
+    WindowRuns earlier = spanOf(first, span.from() - 1);
+    return Lookahead.read(
+            new Run(span.from(), span.to()), earlier, later, posed.blind, Hours.of(context), walk)
         .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->
@@ -399,8 +446,7 @@ public final class Rollups {
     Known known = answers.getIfPresent(question);
     CompletableFuture<Optional<Lookahead>> read = lookAhead(posed, walks.get());
     CompletableFuture<Lookahead> later =
-        read.thenApplyAsync(
-            found -> found.orElseGet(() -> Lookahead.unread(question.span())), loop);
+        read.thenApplyAsync(found -> found.orElseGet(() -> Lookahead.unread(posed.blind)), loop);
     CompletableFuture<Answer> answer =
         known == null && archive.readsAtOnce() == Block.CHILDREN
             ? question.answer(context, walks.get(), later)

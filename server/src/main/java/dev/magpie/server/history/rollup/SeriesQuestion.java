@@ -1,8 +1,8 @@
 package dev.magpie.server.history.rollup;
 
-import dev.magpie.protocol.Layout;
+import com.google.common.collect.Streams;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,31 +28,23 @@ public record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion la
   private static final int MAX_COUNTS = 500_000;
 
   /** A point whose late events are known only once all later parts are read. */
-  private record Draft(
-      List<LateTally.Part> parts,
-      String status,
-      long events,
-      long redated,
-      long sampled,
-      long failed,
-      LatencyQuestion.Answer timed) {
-    Series.Point toPoint(Layout layout) {
-      long from = parts.get(0).run().from();
-      long to = parts.get(parts.size() - 1).run().to();
+  private record Draft(long events, long redated, long failed, LatencyQuestion.Answer timed) {
+    Series.Point within(RangeFacts step) {
       return new Series.Point(
-          from,
-          to,
-          layout.startOf(from),
-          layout.endOf(to),
-          status,
-          parts.stream().anyMatch(part -> !part.cutShort().isEmpty()),
+          step.from(),
+          step.to(),
+          step.startMs(),
+          step.endMs(),
+          step.status(),
+          !step.cutShort().isEmpty(),
           events,
           redated,
-          parts.stream().mapToLong(LateTally.Part::events).sum(),
-          sampled,
+          step.lateEvents(),
+          step.sampledEvents(),
           failed,
           timed.regions(),
           timed.all(),
+          null,
           null);
     }
   }
@@ -59,47 +52,44 @@ public record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion la
   @Override
   public CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
-    Layout layout = context.layout();
-    Grid grid = Grid.of(span, leastStep, Hours.of(context));
+    RangeDoubt doubt =
+        new RangeDoubt(context, span, Grid.of(span, leastStep, Hours.of(context)), Set.of());
     List<Draft> drafts = new ArrayList<>();
-    LateTally late = new LateTally(span, layout.windowMs(), merchant -> false);
-    List<LateTally.Part> parts = new ArrayList<>();
     RangeMerger merger = new RangeMerger(context);
-    return late.addAll(
+    return doubt
+        .read(
             walk,
-            grid,
             later,
-            (part, itsLate) -> {
-              parts.add(itsLate);
+            (part, step) -> {
               merger.add(part);
-              long next = part.to() + 1;
-              if (grid.pointAt(next) != grid.pointAt(part.to()) || next == span.keptEnd()) {
-                drafts.add(draftOf(merger.fold(), List.copyOf(parts)));
-                parts.clear();
+              if (part.to() == doubt.steps().get(step).run().to()) {
+                drafts.add(draftOf(merger.fold()));
               }
               if (regionsIn(drafts) > MAX_REGIONS) {
                 throw tooManyRegions();
               }
             })
-        .thenApply(missing -> seriesOf(layout, grid, drafts, missing, late))
-        .thenApply(series -> Answer.of(series, series.missing(), series.cutShort()));
+        .thenApply(done -> seriesOf(doubt.facts(), drafts))
+        .thenApply(series -> Answer.of(series, series.lacks()));
   }
 
-  private Series seriesOf(
-      Layout layout, Grid grid, List<Draft> drafts, List<Rollup.Missing> missing, LateTally late) {
-    List<Series.Point> points = drafts.stream().map(draft -> draft.toPoint(layout)).toList();
+  private static Series seriesOf(RangeFacts.Stepped facts, List<Draft> drafts) {
+    RangeFacts whole = facts.whole();
+    List<Series.Point> points =
+        Streams.zip(drafts.stream(), facts.points().stream(), Draft::within).toList();
     return new Series(
-        span.from(),
-        span.to(),
-        layout.startOf(span.from()),
-        layout.endOf(span.to()),
-        Rollup.statusOf(missing),
-        span.windowsWithout(missing),
-        missing,
-        WindowRuns.windowsOf(late.cutShort()),
-        late.events(),
-        late.isExact(),
-        grid.step(),
+        whole.from(),
+        whole.to(),
+        whole.startMs(),
+        whole.endMs(),
+        whole.status(),
+        whole.windows(),
+        whole.missing(),
+        whole.cutShort(),
+        facts.lacks().lateHiddenIn(),
+        whole.lateEvents(),
+        whole.lateEventsExact(),
+        facts.step(),
         points,
         regionEventsOf(points),
         null);
@@ -131,13 +121,10 @@ public record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion la
     return drafts.stream().mapToLong(draft -> draft.timed.regions().size()).sum();
   }
 
-  private Draft draftOf(RangeSummary range, List<LateTally.Part> parts) {
+  private Draft draftOf(RangeSummary range) {
     return new Draft(
-        parts,
-        Rollup.statusOf(range.gaps()),
         range.events(),
         range.redated(),
-        range.sampled(),
         range.failures().total(),
         latencies.answer(range, List.of()));
   }

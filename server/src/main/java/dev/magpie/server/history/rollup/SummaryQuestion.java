@@ -24,6 +24,6 @@ record SummaryQuestion(WindowRuns span) implements Question {
               return new StoredSummary(
                   all.from(), all.to(), span.missing(all.gaps()), all.toBytes());
             })
-        .thenApply(stored -> Answer.of(stored, stored.missing(), List.of()));
+        .thenApply(stored -> Answer.of(stored));
   }
 }

@@ -80,6 +80,11 @@ public record WindowRuns(
         .map(run -> new Run(run.from(), run.to()));
   }
 
+  /** The same as gaps. */
+  List<Gap> expiredGaps() {
+    return expired().map(run -> new Gap(run.from(), run.to(), ShardSet.of())).toList();
+  }
+
   /** Or {@link LateEvents#NO_WINDOW}. */
   public long firstExpired() {
     return expired().mapToLong(Run::from).findFirst().orElse(LateEvents.NO_WINDOW);
@@ -129,6 +134,11 @@ public record WindowRuns(
         : List.of(keeping(keptFrom, hole.from()), keeping(hole.to() + 1, keptEnd));
   }
 
+  /** As if no summary had expired. */
+  WindowRuns published() {
+    return keeping(expiredFrom, publishedEnd);
+  }
+
   WindowRuns keeping(long start, long below) {
     return new WindowRuns(from, expiredFrom, start, below, publishedEnd, end, needsHistory, null);
   }
@@ -145,13 +155,6 @@ public record WindowRuns(
     parts.addAll(Period.cover(hours, firstHour, endHour, maxLevel));
     parts.addAll(Block.cover(tailFrom - first, keptEnd - first, Block.MAX_LEVEL));
     return parts;
-  }
-
-  /** How many of the windows are not left out whole. */
-  public long windowsWithout(List<Missing> missing) {
-    return end
-        - from
-        - missing.stream().filter(Missing::whole).mapToLong(run -> run.to() - run.from() + 1).sum();
   }
 
   /** All that an answer lacks, given the gaps in the windows that are kept. */
@@ -188,7 +191,7 @@ public record WindowRuns(
   /** About what those lists hold on the heap. */
   static long bytesOf(Lacks lacks) {
     return lacks.missing().stream().mapToLong(run -> 80 + 20L * run.shards().size()).sum()
-        + 40L * lacks.cutShort().size();
+        + 40L * (lacks.cutShort().size() + lacks.lateHiddenIn().size());
   }
 
   private static long clamp(long value, long least, long most) {

@@ -11,7 +11,6 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.contracts.runtime.SharedQuestion;
 import dev.magpie.summary.view.View;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,12 +20,14 @@ import java.util.stream.Stream;
 public final class ViewCatalog {
   private static final String NAME = "views";
   private static final int MAX_BYTES = 900_000;
+
   private static final long READ_PAUSE_MS = 20;
   private static final long READ_PATIENCE_MS = 500;
+  private static final long CONFIRM_PATIENCE_MS = 2500;
 
   /** A view has one summary. An objective has that of all traffic, and then its merchants'. */
   public record Defined(ViewDefinition definition, List<View> views) {
-    private static Defined of(ViewDefinition it) {
+    static Defined of(ViewDefinition it) {
       try {
         return new Defined(
             it,
@@ -74,7 +75,18 @@ public final class ViewCatalog {
     return answer;
   }
 
-  /** The same, but it fails without voters. */
+  /** The same, but without voters it refuses with 503. */
+  public CompletableFuture<List<Defined>> confirmed() {
+    CompletableFuture<List<Defined>> answer = Retry.refusing(latest());
+    loop.schedule(
+        CONFIRM_PATIENCE_MS,
+        () ->
+            answer.completeExceptionally(
+                Refusal.unavailable("the voters do not confirm the definitions")));
+    return answer;
+  }
+
+  /** The same, for as long as the voters take. */
   CompletableFuture<List<Defined>> latest() {
     return latest.ask();
   }
@@ -104,7 +116,7 @@ public final class ViewCatalog {
 
   private List<Defined> learn(Documents.Document stored) {
     if (stored.version() > knownVersion) {
-      known = definitionsIn(stored).stream().map(Defined::of).toList();
+      known = StoredDefinitions.in(stored).views().stream().map(Defined::of).toList();
       knownViews = viewsOf(known);
       knownVersion = stored.version();
     }
@@ -112,44 +124,29 @@ public final class ViewCatalog {
     return known;
   }
 
-  private static List<ViewDefinition> definitionsIn(Documents.Document stored) {
-    return stored.parse(ViewDefinition.All.class, new ViewDefinition.All(List.of())).views();
-  }
-
   /**
    * Defines it from {@link ViewDefinition#fromWindow} on, in the place of any with its name. If
-   * that one counts the same events, the earlier first window stays.
+   * that one, or any former objective of that name, counts the same events, the earlier first
+   * window stays.
    */
   public CompletableFuture<List<Defined>> put(ViewDefinition wanted) {
-    List<View> views = Defined.of(wanted).views;
-    return change(
-        all -> {
-          long from = wanted.fromWindow();
-          for (ViewDefinition old : List.copyOf(all)) {
-            if (old.hasName(wanted.name(), wanted.objective() != null)) {
-              from =
-                  Defined.of(old).views.get(0).equals(views.get(0))
-                      ? Math.min(from, old.fromWindow())
-                      : from;
-              all.remove(old);
-            }
-          }
-          all.add(wanted.from(from));
-        });
+    // A bad definition is refused here, and not on the loop.
+    Defined.of(wanted);
+    return change(all -> all.put(wanted));
   }
 
   /** What is stored of it stays, and is found again if the same is defined later. */
   public CompletableFuture<List<Defined>> remove(String name, boolean isObjective) {
     return change(
         all -> {
-          if (!all.removeIf(one -> one.hasName(name, isObjective))) {
+          if (all.remove(name, isObjective).isEmpty()) {
             String kind = isObjective ? "objective" : "view";
             throw new Refusal(Refusal.NOT_FOUND, null, "no " + kind + " has that name");
           }
         });
   }
 
-  private CompletableFuture<List<Defined>> change(Consumer<List<ViewDefinition>> how) {
+  private CompletableFuture<List<Defined>> change(Consumer<StoredDefinitions> how) {
     return Retry.refusing(
         documents
             .readLatest(NAME)
@@ -161,15 +158,16 @@ public final class ViewCatalog {
                 loop));
   }
 
-  private static byte[] changed(Documents.Document stored, Consumer<List<ViewDefinition>> how) {
-    List<ViewDefinition> all = new ArrayList<>(definitionsIn(stored));
+  private static byte[] changed(Documents.Document stored, Consumer<StoredDefinitions> how) {
+    StoredDefinitions all = StoredDefinitions.in(stored);
     how.accept(all);
-    byte[] bytes = Json.toBytes(new ViewDefinition.All(all));
-    if (all.size() > ViewDefinition.MAX_COUNT || bytes.length > MAX_BYTES) {
+
+    byte[] bytes = Json.toBytes(new ViewDefinition.All(all.views()));
+    if (all.views().size() > ViewDefinition.MAX_COUNT || bytes.length > MAX_BYTES) {
       throw Refusal.conflict(
           "a cluster keeps at most %d views and objectives, of %d bytes together; remove one"
               .formatted(ViewDefinition.MAX_COUNT, MAX_BYTES));
     }
-    return bytes;
+    return Json.toBytes(all);
   }
 }

@@ -1,0 +1,45 @@
+package dev.magpie.server.history.rollup;
+
+import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.LateEvents.Strays;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.RangeSummary.Gap;
+import dev.magpie.summary.RangeSummary.Run;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What one stored range holds of other windows' events.
+ *
+ * @param held only what it says of windows outside the range
+ * @param drifts the redated events that are not counted by their own window
+ * @param gaps nothing is known of what counts there
+ */
+record Redated(Run windows, LateEvents held, List<Drift> drifts, List<Gap> gaps) {
+  static Redated of(RangeSummary summary, long horizon) {
+    Run windows = new Run(summary.from(), summary.to());
+    LateEvents all = summary.lateEvents();
+    // Releases before 0.6 kept only their number.
+    Strays unrecorded =
+        new Strays(summary.redated() - all.events(), summary.from() - horizon, summary.to() - 1);
+    return new Redated(
+        windows,
+        all.withoutOwnWindows(summary.from()),
+        Stream.of(
+                new Drift(Drift.Kind.LATE, windows, all.tooLate()),
+                new Drift(Drift.Kind.EARLY, windows, all.early()),
+                new Drift(Drift.Kind.UNRECORDED, windows, unrecorded))
+            .filter(drift -> drift.events() > 0)
+            .toList(),
+        summary.gaps());
+  }
+
+  /** Whether its children may tell better how many of its drifts' events belong to that range. */
+  boolean blursEdgeOf(Run range) {
+    return drifts.stream().anyMatch(drift -> drift.blursEdgeOf(range));
+  }
+
+  long heapBytes() {
+    return 300 + held.heapBytes() + 120L * drifts.size() + 128L * gaps.size();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.magpie.server.history.views;
+
+import dev.magpie.protocol.ViewDefinition;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.history.views.ViewCatalog.Defined;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * The {@link ViewCatalog}'s record at the voters, as a copy that may be changed.
+ *
+ * @param former the newest last
+ */
+record StoredDefinitions(List<ViewDefinition> views, List<Former> former) {
+  /** Of 140 bytes at most, so that the record stays within the voters' limit. */
+  private static final int MAX_FORMER = 700;
+
+  /** The view that an objective had until it was changed or removed, and its first window. */
+  record Former(String name, long view, long fromWindow) {
+    static Former of(ViewDefinition it) {
+      return new Former(it.name(), Defined.of(it).views().get(0).id(), it.fromWindow());
+    }
+
+    boolean countsTheSameAs(Former other) {
+      return name.equals(other.name) && view == other.view;
+    }
+  }
+
+  StoredDefinitions {
+    views = new ArrayList<>(views);
+    former = new ArrayList<>(Objects.requireNonNullElse(former, List.of()));
+  }
+
+  static StoredDefinitions in(Documents.Document document) {
+    return document.parse(StoredDefinitions.class, new StoredDefinitions(List.of(), List.of()));
+  }
+
+  /** Empty if it has none of that name. */
+  Optional<ViewDefinition> remove(String name, boolean isObjective) {
+    Optional<ViewDefinition> found =
+        views.stream().filter(one -> one.hasName(name, isObjective)).findAny();
+    found.ifPresent(views::remove);
+    found.filter(any -> isObjective).map(Former::of).ifPresent(former::add);
+    former.subList(0, Math.max(0, former.size() - MAX_FORMER)).clear();
+    return found;
+  }
+
+  /** It keeps the first window of whatever has counted the same events under its name. */
+  void put(ViewDefinition wanted) {
+    Former counted = Former.of(wanted);
+    List<Former> same = new ArrayList<>(List.of(counted));
+    remove(wanted.name(), wanted.objective() != null).map(Former::of).ifPresent(same::add);
+    same.addAll(former);
+    same.removeIf(one -> !one.countsTheSameAs(counted));
+    former.removeAll(same);
+    views.add(wanted.from(same.stream().mapToLong(Former::fromWindow).min().orElseThrow()));
+  }
+}
