@@ -64,6 +64,17 @@ groups:
           summary: "Windows closed before their events had come, so their counts are too low."
           runbook: docs/reference/alerts.md#magpiewindowscutshort
 
+      # Early, because a window's views can be made only while its events are kept.
+      - alert: MagpieViewsBehind
+        expr: |
+          max by (cluster, kind) (magpie_views_lag_seconds)
+          > on (cluster) group_left () clamp_max(min by (cluster) (magpie_retention_seconds) / 4, 300)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The folding of views ({{ $labels.kind }}) is {{ $value | humanizeDuration }} behind the results."
+          runbook: docs/reference/alerts.md#magpieviewsbehind
+
       - alert: MagpieEventsStopped
         expr: |
           max by (cluster) (increase(magpie_published_events_total[5m])) == 0

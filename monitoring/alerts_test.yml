@@ -277,6 +277,23 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'magpie_views_lag_seconds{cluster="main",instance="n1",kind="objectives"}', values: 0x20}
+      - {series: 'magpie_views_lag_seconds{cluster="main",instance="n1",kind="declared"}', values: 10x9 10+60x10}
+      - {series: 'magpie_retention_seconds{cluster="main",instance="n1"}', values: 3600x20}
+      - {series: 'magpie_views_lag_seconds{cluster="brief",instance="n2",kind="objectives"}', values: 10x9 10+60x10}
+      - {series: 'magpie_retention_seconds{cluster="brief",instance="n2"}', values: 400x20}
+    alert_rule_test:
+      - {alertname: MagpieViewsBehind, eval_time: 11m}
+      - alertname: MagpieViewsBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {cluster: main, kind: declared, severity: warning}
+            exp_annotations: {summary: "The folding of views (declared) is 6m 10s behind the results.", runbook: "docs/reference/alerts.md#magpieviewsbehind"}
+          - exp_labels: {cluster: brief, kind: objectives, severity: warning}
+            exp_annotations: {summary: "The folding of views (objectives) is 6m 10s behind the results.", runbook: "docs/reference/alerts.md#magpieviewsbehind"}
+
+  - interval: 1m
+    input_series:
       - {series: 'magpie_held_requests{cluster="main",instance="n1"}', values: 0 40 40 0x7 900x9}
     alert_rule_test:
       - {alertname: MagpieOverloaded, eval_time: 10m}

@@ -158,7 +158,7 @@ final class NodeMetrics {
                       "views_lag_seconds",
                       "How long ago the oldest published window ended whose views are not folded.",
                       ms / 1e3,
-                      "views",
+                      "kind",
                       lane == ViewLane.PROMPT ? "objectives" : "declared"));
     }
     page.gauge(
