@@ -167,7 +167,10 @@ final class SpoolFolder {
     if (EventLoop.nowMs() >= recountAtMs) {
       long bytes = 0;
       for (Path entry : list(spool)) {
-        bytes += nameOf(entry).startsWith(nameOf(stem) + ".") ? bytesIn(entry) : 0;
+        // To list a lock would open it, and so end it.
+        if (nameOf(entry).startsWith(nameOf(stem) + ".") && Files.isDirectory(entry)) {
+          bytes += bytesIn(entry);
+        }
       }
       usedBytes = bytes;
       recountAtMs = EventLoop.nowMs() + RECOUNT_MS;
