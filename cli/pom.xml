@@ -12,7 +12,7 @@
 
   <properties>
     <!-- The libraries of Parquet and S3. src/release/assembly.xml names them too. -->
-    <archive.groups>org.apache.parquet,org.locationtech.jts,software.amazon.awssdk,org.reactivestreams</archive.groups>
+    <archive.groups>org.apache.parquet,org.locationtech.jts,software.amazon.awssdk,org.reactivestreams,org.apache.httpcomponents</archive.groups>
   </properties>
 
   <dependencyManagement>

@@ -69,6 +69,7 @@
         <exclude>org.locationtech.jts:*</exclude>
         <exclude>software.amazon.awssdk:*</exclude>
         <exclude>org.reactivestreams:*</exclude>
+        <exclude>org.apache.httpcomponents.*:*</exclude>
       </excludes>
       <fileMode>0644</fileMode>
     </dependencySet>
@@ -87,6 +88,7 @@
         <include>org.locationtech.jts:*</include>
         <include>software.amazon.awssdk:*</include>
         <include>org.reactivestreams:*</include>
+        <include>org.apache.httpcomponents.*:*</include>
       </includes>
       <fileMode>0644</fileMode>
     </dependencySet>

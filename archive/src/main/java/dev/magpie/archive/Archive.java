@@ -1,5 +1,6 @@
 package dev.magpie.archive;
 
+import dev.magpie.archive.store.Scratch;
 import dev.magpie.archive.store.Store;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
@@ -8,10 +9,13 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One cluster's events in a store. Thread-safe, and any number of processes may write at once.
@@ -28,6 +32,7 @@ public final class Archive {
 
   private static final int FORMAT = 1;
   private static final String ORIGIN = "archive.json";
+  private static final Pattern FILE = Pattern.compile("(\\d{1,14})-g(\\d{1,4})\\.parquet");
 
   private final Store store;
   private final Origin origin;
@@ -97,19 +102,58 @@ public final class Archive {
    *
    * @param from what {@link #resumeAt} gave, or the window after an earlier manifest's last
    */
-  Manifest append(int group, long from, byte[] file) throws IOException {
-    OffsetDateTime start = startOf(from);
-    String name =
-        String.format(
-            Locale.ROOT,
-            "events/date=%s/hour=%02d/%d-g%d.parquet",
-            start.toLocalDate(),
-            start.getHour(),
-            from,
-            group);
-    Manifest manifest = Manifest.of(name, store.putIfAbsent(name, file) ? file : read(name));
+  Manifest append(int group, long from, Scratch file) throws IOException {
+    String name = fileName(group, from);
+    if (!store.putIfAbsent(name, file) && !download(name, file)) {
+      throw lacks(store, name);
+    }
+    Manifest manifest = Manifest.of(name, file);
     store.putIfAbsent(manifestName(group, from), Json.toBytes(manifest));
     return manifest;
+  }
+
+  String fileName(int group, long from) {
+    return "%s/%s-g%s.parquet".formatted(hourFolderOf(startOf(from)), from, group);
+  }
+
+  private static String hourFolderOf(OffsetDateTime time) {
+    return String.format(
+        Locale.ROOT, "events/date=%s/hour=%02d", time.toLocalDate(), time.getHour());
+  }
+
+  /**
+   * What a query would read in the hours of these windows, but for the files that rightly begin
+   * with an earlier or a later one.
+   */
+  List<String> filesAmong(long from, long to) throws IOException {
+    List<String> files = new ArrayList<>();
+    for (OffsetDateTime hour = startOf(from).truncatedTo(ChronoUnit.HOURS);
+        !hour.isAfter(startOf(to));
+        hour = hour.plusHours(1)) {
+      for (String name : store.list(hourFolderOf(hour))) {
+        String file = hourFolderOf(hour) + "/" + name;
+        Matcher parts = FILE.matcher(name);
+        long first = parts.matches() ? Long.parseLong(parts.group(1)) : from;
+        boolean isElsewhere =
+            (first < from || first > to)
+                && file.equals(fileName(Integer.parseInt(parts.group(2)), first));
+        if (name.endsWith(".parquet") && !isElsewhere) {
+          files.add(file);
+        }
+      }
+    }
+    return files;
+  }
+
+  /** The gaps that these groups' manifests name among these windows, by group and window. */
+  public long missingWindows(List<Integer> groups, long from, long to) throws IOException {
+    long missing = 0;
+    for (int group : groups) {
+      for (Manifest manifest : manifests(group, from, to)) {
+        missing += manifest.contents().missingWindows();
+      }
+    }
+    return missing;
   }
 
   /** The manifests of a group that cover any of these windows, in order. */
@@ -135,12 +179,14 @@ public final class Archive {
     return found;
   }
 
-  byte[] read(String name) throws IOException {
-    return store.get(name).orElseThrow(() -> lacks(store, name));
+  /** False if the store has no such file. */
+  boolean download(String name, Scratch into) throws IOException {
+    return store.read(name, into::fillFrom).isPresent();
   }
 
   private Manifest manifest(String name) throws IOException {
-    Manifest manifest = parse(name, read(name), Manifest.class);
+    byte[] json = store.get(name).orElseThrow(() -> lacks(store, name));
+    Manifest manifest = parse(name, json, Manifest.class);
     if (manifest.contents() == null) {
       throw new IOException(name + " is damaged");
     }

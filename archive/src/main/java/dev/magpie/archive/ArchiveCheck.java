@@ -1,42 +1,66 @@
 package dev.magpie.archive;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.io.Closer;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
- * Holds an archive against the results: each group's files cover each window once, are as their
- * manifests say, and together have as many events as the result. It does not decode the events.
+ * Checks an archive: each group's files cover each window once and are as their manifests say, no
+ * other file lies among them, their rows bear out the results, and they equal the events that the
+ * cluster still has.
  */
 public final class ArchiveCheck {
+  /** Holds one result's claims against the rows that it speaks of. */
+  public interface Judge extends Consumer<Row> {
+    List<String> violations();
+  }
+
   /**
    * The outcome.
    *
-   * @param windows those whose count was compared with a result
+   * @param windows those whose rows were held against a result, or against the cluster's events
+   * @param replayedEvents how many of the events were compared with the cluster's, field by field
    */
-  public record Total(boolean ok, long windows, long events, long faults) {}
+  public record Total(boolean ok, long windows, long events, long replayedEvents, long faults) {}
 
   private static final int WINDOWS_AT_ONCE = 10_000;
 
   private final Archive archive;
   private final Source source;
   private final Layout layout;
+  private final Function<WindowResult, Judge> judges;
   private final Consumer<String> report;
+  private final KeptEvents kept;
+  private final RangeSet<Long> unchecked = TreeRangeSet.create();
   private long windows;
   private long events;
+  private long replayedEvents;
   private long faults;
 
   /** For one run. It reports each fault, each gap, and each window that it could not check. */
-  public ArchiveCheck(Archive archive, Source source, Consumer<String> report) {
+  public ArchiveCheck(
+      Archive archive,
+      Source source,
+      Function<WindowResult, Judge> judges,
+      Consumer<String> report) {
     this.archive = archive;
     this.source = source;
+    this.judges = judges;
     this.report = report;
     layout = archive.origin().layout();
+    kept = new KeptEvents(source, layout);
   }
 
   /** The last window that every group's files have reached. */
@@ -48,6 +72,7 @@ public final class ArchiveCheck {
     return next - 1;
   }
 
+  /** It throws if the store or the cluster fails, which is no verdict. */
   public Total run(long from, long to, LongConsumer progress)
       throws IOException, InterruptedException {
     long first = Math.max(from, archive.origin().firstWindow());
@@ -56,41 +81,56 @@ public final class ArchiveCheck {
       fault("the archive begins with window " + first);
     }
     for (long start = first; start <= last; start += WINDOWS_AT_ONCE) {
-      progress.accept(start);
-      checkPart(start, Math.min(last, start + WINDOWS_AT_ONCE - 1));
+      checkPart(start, Math.min(last, start + WINDOWS_AT_ONCE - 1), progress);
+    }
+    for (Range<Long> run : unchecked.asRanges()) {
+      fault(
+          "the cluster has neither results nor events to check the rows of "
+              + span(run.lowerEndpoint(), run.upperEndpoint() - 1));
     }
     if (to > last || first > last) {
       fault("not all groups are exported beyond window " + last);
     }
-    return new Total(faults == 0, windows, events, faults);
+    return new Total(faults == 0, windows, events, replayedEvents, faults);
   }
 
-  private void checkPart(long from, long to) throws IOException, InterruptedException {
-    // By window, each group's events.
-    Map<Long, long[]> counts = new HashMap<>();
-    for (int group = 0; group < layout.groups(); group++) {
-      long next = from;
-      for (Manifest manifest : archive.manifests(group, from, to)) {
-        Contents contents = manifest.contents();
-        if (Math.max(from, contents.from()) < next) {
-          fault(manifest.file() + " overlaps the file before it");
-        }
-        requireNone(group, next, contents.from() - 1);
-        next = contents.to() + 1;
-        checkFile(manifest);
-        for (Contents.Gap gap : contents.missing()) {
-          fault("group " + group + " lacks " + span(gap.from(), gap.to()) + ": " + gap.reason());
-        }
-        for (Contents.Count count : contents.windows()) {
-          counts.computeIfAbsent(count.window(), it -> new long[layout.groups()])[group] +=
-              count.events();
+  private void checkPart(long from, long to, LongConsumer progress)
+      throws IOException, InterruptedException {
+    try (Closer closer = Closer.create()) {
+      List<GroupRows> groups = new ArrayList<>();
+      Set<String> listed = new HashSet<>();
+      for (int group = 0; group < layout.groups(); group++) {
+        List<Manifest> manifests = archive.manifests(group, from, to);
+        checkChain(group, manifests, from, to);
+        manifests.forEach(manifest -> listed.add(manifest.file()));
+        groups.add(closer.register(new GroupRows(archive, group, manifests, this::fault)));
+      }
+      for (String file : archive.filesAmong(from, to)) {
+        if (!listed.contains(file)) {
+          fault("no manifest lists " + file + ", but a query would count its rows");
         }
       }
-      requireNone(group, next, to);
+      for (long window = from; window <= to; window++) {
+        progress.accept(window);
+        checkWindow(window, groups);
+      }
     }
-    for (long window = from; window <= to; window++) {
-      compare(window, counts.getOrDefault(window, new long[layout.groups()]));
+  }
+
+  private void checkChain(int group, List<Manifest> manifests, long from, long to) {
+    long next = from;
+    for (Manifest manifest : manifests) {
+      Contents contents = manifest.contents();
+      if (Math.max(from, contents.from()) < next) {
+        fault(manifest.file() + " overlaps the file before it");
+      }
+      requireNone(group, next, contents.from() - 1);
+      next = contents.to() + 1;
+      for (Contents.Gap gap : contents.missing()) {
+        fault("group " + group + " lacks " + span(gap.from(), gap.to()) + ": " + gap.reason());
+      }
     }
+    requireNone(group, next, to);
   }
 
   private void requireNone(int group, long from, long to) {
@@ -99,32 +139,40 @@ public final class ArchiveCheck {
     }
   }
 
-  private void checkFile(Manifest manifest) {
-    try {
-      if (!Manifest.of(manifest.file(), archive.read(manifest.file())).equals(manifest)) {
-        fault(manifest.file() + " is not as its manifest says");
-      }
-    } catch (IOException unreadable) {
-      fault(String.valueOf(unreadable.getMessage()));
-    }
-  }
-
-  private void compare(long window, long[] byGroup) throws IOException, InterruptedException {
+  private void checkWindow(long window, List<GroupRows> groups)
+      throws IOException, InterruptedException {
     Optional<WindowResult> result = source.result(window);
-    if (result.isEmpty()) {
-      fault("window " + window + " is not checked, since the cluster has no result for it");
-      return;
+    Optional<Judge> judge = result.map(judges);
+    boolean whole = true;
+    boolean checked = true;
+    long count = 0;
+    for (int group = 0; group < groups.size(); group++) {
+      boolean judged = result.isPresent() && !Source.lacks(result.get(), layout, group);
+      KeptEvents.Digest rows = new KeptEvents.Digest();
+      if (!groups.get(group).read(window, judged ? rows.andThen(judge.orElseThrow()) : rows)) {
+        whole = false;
+        continue;
+      }
+      count += rows.count();
+      // The result's own count shows whether a group without rows is right.
+      Optional<KeptEvents.Digest> saved =
+          judged && rows.count() == 0 ? Optional.empty() : kept.of(group, window);
+      checked &= result.isPresent() || saved.isPresent();
+      replayedEvents += saved.isPresent() ? rows.count() : 0;
+      if (saved.isPresent() && !saved.get().matches(rows)) {
+        fault(
+            "the %s rows of group %s in window %s are not the %s events that the cluster has"
+                .formatted(rows.count(), group, window, saved.get().count()));
+      }
     }
-    long archived = 0;
-    for (int group = 0; group < byGroup.length; group++) {
-      archived += Source.lacks(result.get(), layout, group) ? 0 : byGroup[group];
-    }
-    windows++;
-    events += archived;
-    if (archived != result.get().events()) {
-      fault(
-          "window %s has %s events in the archive, and %s in its result"
-              .formatted(window, archived, result.get().events()));
+    if (whole && checked) {
+      windows++;
+      events += count;
+      judge.map(Judge::violations).orElse(List.of()).stream()
+          .map(claim -> "window " + window + " has rows that refute its result: " + claim)
+          .forEach(this::fault);
+    } else if (whole) {
+      unchecked.add(Range.closedOpen(window, window + 1));
     }
   }
 

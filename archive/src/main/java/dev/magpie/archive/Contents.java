@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param windows those that have events
  * @param missing the windows whose events the cluster no longer had
- * @param notInResult the windows whose result lacks this group, although the file has its events
+ * @param notInResult those of them whose result lacks this group
  */
 public record Contents(
     int group,
@@ -21,6 +21,10 @@ public record Contents(
   public record Count(long window, long events) {}
 
   public record Gap(long from, long to, String reason) {}
+
+  long eventsIn(long window) {
+    return windows.stream().filter(it -> it.window() == window).mapToLong(Count::events).sum();
+  }
 
   public long missingWindows() {
     return missing.stream().mapToLong(gap -> gap.to() - gap.from() + 1).sum();

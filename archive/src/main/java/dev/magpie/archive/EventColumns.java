@@ -35,7 +35,10 @@ final class EventColumns {
   static final int PAGE_ROWS = 1 << 15;
 
   private static final int ENOUGH_ROWS = 1 << 20;
-  private static final int ENOUGH_TEXT_BYTES = 16 << 20;
+  private static final int ENOUGH_HEAP_BYTES = 32 << 20;
+
+  /** For the tuples whose numbers are remembered. A label may be new for each event. */
+  private static final int MAX_TUPLE_BYTES = 8 << 20;
 
   private final Layout layout;
   private final List<String> keys;
@@ -55,6 +58,7 @@ final class EventColumns {
   private final TextColumn[] labels;
   private final Map<Labels, int[]> labelNumbers = new HashMap<>();
   private final int[] noLabels;
+  private long tupleBytes;
   private int rows;
 
   /** With a column for each of these keys of labels. The others share one, as a JSON object. */
@@ -112,11 +116,11 @@ final class EventColumns {
   }
 
   boolean isFull() {
-    int textBytes = 0;
+    long heapBytes = 0;
     for (TextColumn column : texts) {
-      textBytes += column.dictionaryBytes();
+      heapBytes += column.heapBytes();
     }
-    return rows >= ENOUGH_ROWS || textBytes >= ENOUGH_TEXT_BYTES;
+    return rows >= ENOUGH_ROWS || heapBytes >= ENOUGH_HEAP_BYTES;
   }
 
   /**
@@ -193,9 +197,19 @@ final class EventColumns {
     int[][] numbers = new int[tuples.size()][];
     for (int i = 0; i < numbers.length; i++) {
       int[] known = labelNumbers.get(tuples.get(i));
-      numbers[i] =
-          known != null ? known : labelNumbers.computeIfAbsent(tuples.get(i), this::numbersOf);
+      numbers[i] = known != null ? known : remember(tuples.get(i));
     }
+    return numbers;
+  }
+
+  private int[] remember(Labels tuple) {
+    if (tupleBytes > MAX_TUPLE_BYTES) {
+      labelNumbers.clear();
+      tupleBytes = 0;
+    }
+    int[] numbers = numbersOf(tuple);
+    labelNumbers.put(tuple, numbers);
+    tupleBytes += tuple.heapBytes() + (long) Integer.BYTES * numbers.length;
     return numbers;
   }
 

@@ -3,12 +3,16 @@ package dev.magpie.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.io.ByteSource;
+import com.google.common.io.CountingOutputStream;
+import dev.magpie.archive.store.Scratch;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.Map;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -25,13 +30,13 @@ import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one Parquet file in memory. journal/decisions/history/archive.md weighs its settings. */
+/** Writes one Parquet file. journal/decisions/history/archive.md weighs its settings. */
 final class EventFile {
   private static final String CONTENTS_KEY = "magpie.contents";
   private static final int TRUNCATE_BYTES = 128;
   private static final int ZSTD_LEVEL = 1;
 
-  private final Memory memory = new Memory();
+  private final Output output;
   private final Layout layout;
   private final List<String> keys;
   private final MessageType schema;
@@ -39,13 +44,14 @@ final class EventFile {
   private @Nullable RowGroup open;
 
   /** The keys are those of the labels that get a column of their own. */
-  EventFile(Layout layout, List<String> keys) throws IOException {
+  EventFile(Layout layout, List<String> keys, Scratch into) throws IOException {
+    output = new Output(into.rewrite());
     this.layout = layout;
     this.keys = keys;
     schema = EventColumns.schemaOf(keys);
     writer =
         new ParquetFileWriter(
-            memory,
+            output,
             schema,
             ParquetFileWriter.Mode.CREATE,
             /* rowGroupSize= */ 0,
@@ -62,27 +68,24 @@ final class EventFile {
 
   /** Without the row group that is still open. */
   long bytes() {
-    return memory.getPos();
+    return output.getPos();
   }
 
   /** Adds the events that count in this window, and returns their number. */
-  long add(List<SavedBatch> batches, long window) throws IOException {
-    long events = 0;
-    for (SavedBatch batch : batches) {
-      RowGroup group = open == null ? new RowGroup() : open;
-      open = group;
-      events += group.columns.write(batch, window);
-      if (group.columns.isFull()) {
-        endRowGroup();
-      }
+  long add(SavedBatch batch, long window) throws IOException {
+    RowGroup group = open == null ? new RowGroup() : open;
+    open = group;
+    long events = group.columns.write(batch, window);
+    if (group.columns.isFull()) {
+      endRowGroup();
     }
     return events;
   }
 
-  byte[] finish(Contents contents) throws IOException {
+  void finish(Contents contents) throws IOException {
     endRowGroup();
     writer.end(Map.of(CONTENTS_KEY, new String(Json.toBytes(contents), UTF_8)));
-    return memory.bytes.toByteArray();
+    output.flush();
   }
 
   private void endRowGroup() throws IOException {
@@ -95,15 +98,20 @@ final class EventFile {
     open = null;
   }
 
-  /** Reads the footer, which lies before its own length and four magic bytes. */
-  static Contents contentsOf(String name, byte[] file) throws IOException {
+  /** The footer lies before its own length and four magic bytes. */
+  static FileMetaData footerOf(ByteSource file) throws IOException {
+    long end = file.size() - 2 * Integer.BYTES;
+    byte[] tail = file.slice(end, Integer.BYTES).read();
+    int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    try (InputStream in = file.slice(end - length, length).openBufferedStream()) {
+      return Util.readFileMetaData(in);
+    }
+  }
+
+  static Contents contentsOf(String name, ByteSource file) throws IOException {
     try {
-      int end = file.length - 2 * Integer.BYTES;
-      int length = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
       String json =
-          Util.readFileMetaData(new ByteArrayInputStream(file, end - length, length))
-              .getKey_value_metadata()
-              .stream()
+          footerOf(file).getKey_value_metadata().stream()
               .filter(entry -> entry.getKey().equals(CONTENTS_KEY))
               .findFirst()
               .orElseThrow()
@@ -138,22 +146,31 @@ final class EventFile {
     public void release() {}
   }
 
-  private static final class Memory extends PositionOutputStream implements OutputFile {
-    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private static final class Output extends PositionOutputStream implements OutputFile {
+    private final CountingOutputStream bytes;
 
-    @Override
-    public long getPos() {
-      return bytes.size();
+    Output(OutputStream out) {
+      bytes = new CountingOutputStream(out);
     }
 
     @Override
-    public void write(int value) {
+    public long getPos() {
+      return bytes.getCount();
+    }
+
+    @Override
+    public void write(int value) throws IOException {
       bytes.write(value);
     }
 
     @Override
-    public void write(byte[] values, int offset, int length) {
+    public void write(byte[] values, int offset, int length) throws IOException {
       bytes.write(values, offset, length);
+    }
+
+    @Override
+    public void flush() throws IOException {
+      bytes.flush();
     }
 
     @Override

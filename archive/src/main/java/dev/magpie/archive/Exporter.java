@@ -21,7 +21,7 @@ public final class Exporter {
   public interface Listener {
     void listed(Manifest manifest);
 
-    void failed(String what, IOException failure);
+    void failed(String what, Throwable failure);
   }
 
   /**
@@ -53,8 +53,11 @@ public final class Exporter {
   /** As the last window, it has the export go on for ever, through every failure. */
   public static final long NO_END = Long.MAX_VALUE;
 
-  /** Each holds one window of a group and its file, and a node serves only a few replays. */
+  /** A node serves only a few replays. */
   private static final int MAX_THREADS = 4;
+
+  /** For a row group and a batch, whatever their labels. Windows and files lie on disk. */
+  private static final long HEAP_BYTES_PER_THREAD = 120 << 20;
 
   private static final int TRIES = 5;
   private static final long PAUSE_MS = 1000;
@@ -101,7 +104,9 @@ public final class Exporter {
       throws ExecutionException, InterruptedException {
     // A thread waits for its replay for much of the time.
     int count = Math.min(MAX_THREADS, 2 * Runtime.getRuntime().availableProcessors());
-    ScheduledExecutorService threads = Executors.newScheduledThreadPool(count);
+    long room = Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD);
+    ScheduledExecutorService threads =
+        Executors.newScheduledThreadPool((int) Math.min(count, room));
     // Apart, so that the lag grows even while every group waits for the store.
     ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor();
     CompletableFuture<Void> outcome = new CompletableFuture<>();
@@ -131,9 +136,9 @@ public final class Exporter {
       eachSecond.accept(progress());
       latest.accumulateAndGet(source.latest(), Math::max);
       heardNanos = System.nanoTime();
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       listener.failed("the cluster", failure);
-    } catch (InterruptedException | RuntimeException | Error fatal) {
+    } catch (InterruptedException | Error fatal) {
       outcome.completeExceptionally(fatal);
     }
   }
@@ -173,11 +178,15 @@ public final class Exporter {
 
     private boolean step() throws InterruptedException {
       try {
+        // A turn of its own, so that the lag is known before any group's first file is done.
+        if (export.resume()) {
+          return true;
+        }
         Optional<Manifest> manifest = export.step(latest.get(), last);
         failures = 0;
         manifest.ifPresent(Exporter.this::count);
         return manifest.isPresent();
-      } catch (IOException failure) {
+      } catch (IOException | RuntimeException | OutOfMemoryError failure) {
         listener.failed("group " + export.group(), failure);
         if (last != NO_END && ++failures == TRIES) {
           done.completeExceptionally(failure);

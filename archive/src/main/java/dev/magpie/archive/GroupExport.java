@@ -1,5 +1,6 @@
 package dev.magpie.archive;
 
+import dev.magpie.archive.store.Scratch;
 import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.util.Optional;
@@ -15,14 +16,25 @@ final class GroupExport {
   private final int group;
   private final long everyMs;
   private volatile long next;
+  private boolean resumed;
 
-  GroupExport(Archive archive, Source source, int group, long everyMs) throws IOException {
+  GroupExport(Archive archive, Source source, int group, long everyMs) {
     this.archive = archive;
     this.group = group;
     this.everyMs = everyMs;
     layout = archive.origin().layout();
     files = new FileMaker(source, layout, group);
+    next = archive.origin().firstWindow();
+  }
+
+  /** Finds where the chain ends. False if that was known. */
+  boolean resume() throws IOException {
+    if (resumed) {
+      return false;
+    }
     next = archive.resumeAt(group);
+    resumed = true;
+    return true;
   }
 
   int group() {
@@ -35,7 +47,7 @@ final class GroupExport {
   }
 
   /**
-   * Lists one more file, unless its last window has yet to be published.
+   * Lists one more file, unless its last window has yet to be published. After {@link #resume}.
    *
    * @param last the last window that is wanted
    */
@@ -44,9 +56,12 @@ final class GroupExport {
     if (next > to || to > latest) {
       return Optional.empty();
     }
-    Manifest manifest = archive.append(group, next, files.make(next, to, Math.min(latest, last)));
-    next = manifest.contents().to() + 1;
-    return Optional.of(manifest);
+    try (Scratch file = new Scratch()) {
+      files.make(next, to, Math.min(latest, last), file);
+      Manifest manifest = archive.append(group, next, file);
+      next = manifest.contents().to() + 1;
+      return Optional.of(manifest);
+    }
   }
 
   /** The last window that begins in the same period as the next one. */

@@ -1,22 +1,25 @@
 package dev.magpie.archive;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 
 /** Lists one file, by its name in the store. It follows from that file's bytes alone. */
 public record Manifest(String file, long bytes, String sha256, Contents contents) {
   /** Throws if the bytes are not those of an {@link EventFile}. */
-  static Manifest of(String name, byte[] file) throws IOException {
-    return new Manifest(name, file.length, sha256Of(file), EventFile.contentsOf(name, file));
+  static Manifest of(String name, ByteSource file) throws IOException {
+    return new Manifest(
+        name,
+        file.size(),
+        file.hash(Hashing.sha256()).toString(),
+        EventFile.contentsOf(name, file));
   }
 
-  private static String sha256Of(byte[] bytes) {
+  boolean describes(ByteSource found) {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
+      return equals(of(file, found));
+    } catch (IOException noSuchFile) {
+      return false;
     }
   }
 }

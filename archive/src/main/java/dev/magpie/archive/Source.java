@@ -1,26 +1,24 @@
 package dev.magpie.archive;
 
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What an exporter asks of a cluster. After an {@link IOException} it asks again. Thread-safe. */
 public interface Source {
-  /** The cluster says that it will never give these events. */
-  final class Gone extends Exception {
-    final boolean withAllEarlier;
+  /** A node says that it will not give these events. */
+  final class Missing extends Exception {
+    final Gone why;
 
-    /**
-     * With the cluster's own words.
-     *
-     * @param withAllEarlier true if they expired, and false if only these may be lost
-     */
-    public Gone(boolean withAllEarlier, String detail) {
+    /** With the node's own words, which are only passed on. */
+    public Missing(Gone why, String detail) {
       super(detail);
-      this.withAllEarlier = withAllEarlier;
+      this.why = why;
     }
   }
 
@@ -29,12 +27,24 @@ public interface Source {
     return result.missingShards().contains(layout.firstShardOf(group));
   }
 
+  /** The cluster's own first window. Restored ones lie before it. */
+  long first() throws IOException, InterruptedException;
+
   /** The newest window that has a result. */
   long latest() throws IOException, InterruptedException;
 
   /** Empty if the cluster does not have it. */
   Optional<WindowResult> result(long window) throws IOException, InterruptedException;
 
-  /** All the group's batches with events of this window. They may also hold other windows'. */
-  List<SavedBatch> batches(int group, long window) throws IOException, InterruptedException, Gone;
+  /**
+   * Gives all the group's batches with events of these windows, which may also hold other windows'.
+   * Each try gets a new sink. An unchecked exception of the sink ends the replay.
+   *
+   * @return the sink that got them all
+   */
+  <T extends Consumer<SavedBatch>> T replay(int group, long from, long to, Supplier<T> sinks)
+      throws IOException, InterruptedException, Missing;
+
+  /** Why a replay of this window would be refused, without fetching its events. */
+  Optional<Gone> gone(int group, long window) throws IOException, InterruptedException;
 }

@@ -44,8 +44,12 @@ final class TextColumn {
     this.pages = pages;
   }
 
-  int dictionaryBytes() {
-    return starts[size];
+  /** Of its dictionary, and of the pages that wait for the row group's end. */
+  long heapBytes() {
+    return texts.length
+        + (long) Integer.BYTES * starts.length
+        + (long) Long.BYTES * slots.length
+        + pages.getMemSize();
   }
 
   int numberOf(String text) {
@@ -114,7 +118,7 @@ final class TextColumn {
   /** After the last page. */
   void writeDictionary() throws IOException {
     if (size > 0) {
-      BytesInput entries = BytesInput.from(texts, 0, dictionaryBytes());
+      BytesInput entries = BytesInput.from(texts, 0, starts[size]);
       pages.writeDictionaryPage(new DictionaryPage(entries, size, Encoding.PLAIN));
     }
   }

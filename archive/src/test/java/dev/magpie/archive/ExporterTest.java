@@ -6,9 +6,11 @@ import static dev.magpie.archive.MadeUpCluster.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.ByteSource;
 import dev.magpie.archive.MadeUpCluster.Row;
 import dev.magpie.archive.store.FolderStore;
 import dev.magpie.archive.store.Store;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Labels;
 import java.io.IOException;
@@ -18,22 +20,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@SuppressWarnings("NullAway.Init")
-class ExporterTest {
-  private static final long EVERY_MS = 60_000;
-
-  /** With it, files end at other windows than with the usual period. */
-  private static final long OTHER_EVERY_MS = 20_000;
-
-  private final MadeUpCluster cluster = new MadeUpCluster();
+class ExporterTest extends Exports {
   private final List<String> failures = new CopyOnWriteArrayList<>();
   private final Exporter.Listener listener =
       new Exporter.Listener() {
@@ -41,33 +36,13 @@ class ExporterTest {
         public void listed(Manifest manifest) {}
 
         @Override
-        public void failed(String what, IOException failure) {
+        public void failed(String what, Throwable failure) {
           failures.add(what);
         }
       };
-  @TempDir Path dir;
 
   private interface Trial {
     void run(Path folder, int step) throws Exception;
-  }
-
-  /** One run of an exporter, a group after the other. */
-  private void export(Store store, long everyMs, long last) throws IOException {
-    Archive archive = Archive.openOrBegin(store, "c1", LAYOUT, FIRST);
-    for (int group = 0; group < LAYOUT.groups(); group++) {
-      GroupExport export = new GroupExport(archive, cluster, group, everyMs);
-      try {
-        while (export.next() <= last) {
-          assertThat(export.step(cluster.latest, last)).isPresent();
-        }
-      } catch (InterruptedException e) {
-        throw new AssertionError(e);
-      }
-    }
-  }
-
-  private void exportAll() throws IOException {
-    export(new FolderStore(dir), EVERY_MS, LAST);
   }
 
   private void atEachStep(Trial trial) throws Exception {
@@ -80,14 +55,6 @@ class ExporterTest {
       Judge.assertHolds(folder, cluster.rows);
       assertThat(faultsIn(folder)).isEmpty();
     }
-  }
-
-  private List<String> faultsIn(Path folder) throws Exception {
-    List<String> faults = new ArrayList<>();
-    Archive archive = Archive.open(new FolderStore(folder), "c1", LAYOUT).orElseThrow();
-    boolean ok = new ArchiveCheck(archive, cluster, faults::add).run(FIRST, LAST, at -> {}).ok();
-    assertThat(ok).isEqualTo(faults.isEmpty());
-    return faults;
   }
 
   private List<Row> rowsWhere(Predicate<Row> test) {
@@ -253,6 +220,7 @@ class ExporterTest {
             .toList());
     exportAll();
     Judge.assertHolds(dir, cluster.rows);
+    assertThat(faultsIn(dir)).isEmpty();
   }
 
   /** Many pages, the first without any label, and more texts than one row group takes. */
@@ -271,6 +239,7 @@ class ExporterTest {
     }
     exportAll();
     Judge.assertHolds(dir, cluster.rows);
+    assertThat(faultsIn(dir)).isEmpty();
   }
 
   @Test
@@ -286,22 +255,96 @@ class ExporterTest {
   }
 
   @Test
-  void theCheckFindsDamageAndWrongCounts() throws Exception {
-    export(new FolderStore(dir), OTHER_EVERY_MS, LAST - 1);
-    List<Path> files = Judge.filesIn(dir.resolve("events"));
-    byte[] bytes = Files.readAllBytes(files.get(0));
-    bytes[10] ^= 1;
-    Files.write(files.get(0), bytes);
-    Files.delete(files.get(1));
-    Files.delete(dir.resolve("manifests/g1/2027-01-09/%012d.json".formatted(FIRST + 5)));
-    cluster.save(0, FIRST, List.of(new Event(LAYOUT.startOf(FIRST), "m", "r", 1)));
-    assertThat(String.join("\n", faultsIn(dir)))
-        .contains(
-            FIRST + "-g0.parquet is not as its manifest says",
-            "lacks events/date=2027-01-08/hour=23/" + FIRST + "-g1.parquet",
-            "no manifest of group 1 covers windows " + (FIRST + 5) + " to " + (FIRST + 6),
-            "window " + FIRST + " has ",
-            "not all groups are exported beyond window " + (LAST - 1));
+  void aStrayFileAmongTheManifestsStopsNothing() throws Exception {
+    export(new FolderStore(dir), EVERY_MS, FIRST + 3);
+    Files.writeString(dir.resolve("manifests/g0/Thumbs.db"), "");
+    exportAll();
+    assertThat(faultsIn(dir)).isEmpty();
+  }
+
+  @Test
+  void theEmptyWindowsOfALongOutageAreSkippedQuickly() throws Exception {
+    long end = LAST + 100_000;
+    cluster.latest = end;
+    cluster.save(1, end - 9, List.of(new Event(LAYOUT.startOf(end - 9), "m", "r", 1)));
+    export(new FolderStore(dir), EVERY_MS, end);
+    assertThat(cluster.replays.get()).isLessThan(200);
+    assertThat(Judge.manifestsIn(dir)).hasSizeLessThan(20);
+    Judge.assertHolds(dir, cluster.rows);
+  }
+
+  @Test
+  void besideNodesThatStateNoReasonOnlyTheWindowsThatTheyRefuseAreGaps() throws Exception {
+    cluster.isOld = true;
+    cluster.oldestKept = FIRST + 2;
+    cluster.lost.addAll(List.of(FIRST + 3, FIRST + 4));
+    exportAll();
+    assertThat(gapsOf(0)).map(Contents.Gap::to).containsExactly(FIRST + 1, FIRST + 4);
+    Judge.assertHolds(dir, rowsWhere(row -> row.window() == FIRST + 2 || row.window() > FIRST + 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"batch", "memory", "manifest"})
+  @Tag("slow")
+  void oneBadGroupStopsNoOther(String fault) throws Exception {
+    export(new FolderStore(dir), EVERY_MS, FIRST);
+    Path manifest = Judge.filesIn(dir.resolve("manifests/g0")).get(0);
+    byte[] sound = Files.readAllBytes(manifest);
+    if (fault.equals("manifest")) {
+      Files.writeString(manifest, "{");
+    }
+    cluster.onTheWay =
+        saved -> {
+          if (LAYOUT.rowStartOf(saved.batch().id().source()) == 1) {
+            return saved;
+          } else if (fault.equals("memory")) {
+            throw new OutOfMemoryError();
+          }
+          throw new IllegalArgumentException("a batch cannot be read");
+        };
+    // So that the sound group still has work when the other has given up.
+    cluster.latest = FIRST + 6;
+    Archive archive = Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, FIRST);
+    Exporter exporter = new Exporter(archive, cluster, List.of(0, 1), EVERY_MS, listener);
+
+    assertThatThrownBy(
+            () ->
+                exporter.run(LAST, now -> cluster.latest = failures.size() < 5 ? FIRST + 6 : LAST))
+        .isInstanceOf(ExecutionException.class);
+
+    assertThat(failures).containsOnly("group 0");
+    Files.write(manifest, sound);
+    Judge.assertHolds(dir, rowsWhere(row -> row.group() == 1 || row.window() == FIRST));
+  }
+
+  private Beginning beginningWithRetentionOf(long windows) throws Exception {
+    return Beginning.of(
+        cluster, new ClusterSettings(LAYOUT, "auto", "auto", 0, 1, windows * LAYOUT.windowMs()));
+  }
+
+  @Test
+  void aNewArchiveBeginsWhereTheEventsDo() throws Exception {
+    cluster.first = LAST - 1000;
+    cluster.oldestResult = LAST;
+    // They are young, or older than the retention since the cluster was down.
+    assertThat(beginningWithRetentionOf(1_000_000).window()).isEqualTo(cluster.first);
+    assertThat(beginningWithRetentionOf(100).window()).isEqualTo(cluster.first);
+
+    cluster.oldestKept = LAST - 105;
+    assertThat(beginningWithRetentionOf(100)).isEqualTo(new Beginning(LAST - 90, LAST - 105));
+    // The retention was raised.
+    assertThat(beginningWithRetentionOf(1_000_000).window()).isEqualTo(LAST - 105);
+    cluster.oldestKept = LAST - 5;
+    assertThat(beginningWithRetentionOf(5).window()).isEqualTo(LAST - 4);
+  }
+
+  @Test
+  void aLostWindowDoesNotMoveTheBeginning() throws Exception {
+    cluster.lost.add(FIRST);
+    for (boolean isOld : List.of(false, true)) {
+      cluster.isOld = isOld;
+      assertThat(beginningWithRetentionOf(100).window()).isEqualTo(FIRST);
+    }
   }
 
   @Test
@@ -313,7 +356,7 @@ class ExporterTest {
     Store overwriting =
         new WatchedStore(folder, step -> {}) {
           @Override
-          public boolean putIfAbsent(String name, byte[] bytes) {
+          public boolean putIfAbsent(String name, ByteSource bytes) {
             return true;
           }
         };

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
@@ -20,6 +21,10 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Two groups, and twelve windows around a midnight. Batches straddle windows, and some are late.
@@ -40,6 +45,15 @@ final class MadeUpCluster implements Source {
   volatile long latest = LAST;
   volatile boolean cutOff;
   volatile long oldestKept = 0;
+  volatile long oldestResult = 0;
+  volatile long first = FIRST;
+
+  /** Its nodes do not say why a window is gone. */
+  volatile boolean isOld;
+
+  /** Each batch goes through this on its way out. */
+  volatile UnaryOperator<SavedBatch> onTheWay = batch -> batch;
+
   private final List<List<SavedBatch>> logs = List.of(new ArrayList<>(), new ArrayList<>());
 
   MadeUpCluster() {
@@ -73,11 +87,21 @@ final class MadeUpCluster implements Source {
   /** While this window and the next are open. */
   void save(int group, long window, List<Event> events) {
     OpenWindows open = new OpenWindows(window, window + 1);
-    String source = "api-" + group + "-" + window % 2;
+    String source =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "api-" + i + "-" + window % 2)
+            .filter(name -> LAYOUT.groupOf(LAYOUT.rowStartOf(name)) == group)
+            .findFirst()
+            .orElseThrow();
     logs.get(group).add(new SavedBatch(open, Batch.of(new BatchId(source, "s", 0), events)));
     for (Event event : events) {
       rows.add(new Row(group, open.place(LAYOUT.windowOf(event.timeMs())), source, event));
     }
+  }
+
+  @Override
+  public long first() {
+    return first;
   }
 
   @Override
@@ -90,24 +114,50 @@ final class MadeUpCluster implements Source {
 
   @Override
   public Optional<WindowResult> result(long window) {
+    if (window < oldestResult) {
+      return Optional.empty();
+    }
     boolean partial = publishedWithoutGroup1.contains(window);
     long events =
         rows.stream().filter(row -> row.window == window && !(partial && row.group == 1)).count();
     Map<String, ?> fields =
-        Map.of("events", events, "missing_shards", partial ? List.of(1) : List.of());
+        Map.of(
+            "window", window, "events", events, "missing_shards", partial ? List.of(1) : List.of());
     return Optional.of(Json.MAPPER.convertValue(fields, WindowResult.class));
   }
 
   @Override
-  public List<SavedBatch> batches(int group, long window) throws IOException, Gone {
+  public <T extends Consumer<SavedBatch>> T replay(int group, long from, long to, Supplier<T> sinks)
+      throws IOException, Missing {
+    Optional<Gone> gone = gone(from, to);
+    if (gone.isPresent()) {
+      throw new Missing(gone.get(), "an entry is lost");
+    }
+    List<SavedBatch> batches =
+        logs.get(group).stream()
+            .filter(saved -> saved.open().newest() >= from && saved.open().oldest() <= to)
+            .toList();
+    // Every first try breaks off.
+    batches.stream().limit(1).map(onTheWay).forEach(sinks.get());
+    T sink = sinks.get();
+    batches.stream().map(onTheWay).forEach(sink);
+    return sink;
+  }
+
+  @Override
+  public Optional<Gone> gone(int group, long window) throws IOException {
+    return gone(window, window);
+  }
+
+  private Optional<Gone> gone(long from, long to) throws IOException {
     replays.incrementAndGet();
-    if (window > latest) {
-      throw new AssertionError("window " + window + " may still get events");
-    } else if (window < oldestKept || lost.contains(window)) {
-      throw new Gone(window < oldestKept, "an entry is lost");
-    } else if (unreachable.contains(window)) {
+    if (to > latest) {
+      throw new AssertionError("window " + to + " may still get events");
+    } else if (from < oldestKept || lost.stream().anyMatch(at -> from <= at && at <= to)) {
+      return Optional.of(isOld ? Gone.UNSTATED : from < oldestKept ? Gone.EXPIRED : Gone.LOST);
+    } else if (unreachable.stream().anyMatch(at -> from <= at && at <= to)) {
       throw new IOException("no answer");
     }
-    return logs.get(group).stream().filter(saved -> saved.open().contains(window)).toList();
+    return Optional.empty();
   }
 }

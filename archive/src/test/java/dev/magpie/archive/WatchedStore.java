@@ -1,5 +1,6 @@
 package dev.magpie.archive;
 
+import com.google.common.io.ByteSource;
 import dev.magpie.archive.store.Store;
 import java.io.IOException;
 import java.util.List;
@@ -22,15 +23,15 @@ class WatchedStore implements Store {
   }
 
   @Override
-  public boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+  public boolean putIfAbsent(String name, ByteSource bytes) throws IOException {
     step();
     return after(store.putIfAbsent(name, bytes));
   }
 
   @Override
-  public Optional<byte[]> get(String name) throws IOException {
+  public <T> Optional<T> read(String name, Reader<T> reader) throws IOException {
     step();
-    return after(store.get(name));
+    return after(store.read(name, reader));
   }
 
   @Override

@@ -4,13 +4,16 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +27,6 @@ public final class FolderStore implements Store {
   private static final String DRAFTS = ".drafts";
   private static final long ABANDONED_MS = TimeUnit.HOURS.toMillis(1);
 
-  /** The JDK copies what it writes into native memory, and keeps that for the thread. */
-  private static final int WRITE_BYTES = 1 << 20;
-
   private final Path root;
 
   public FolderStore(Path root) {
@@ -38,7 +38,7 @@ public final class FolderStore implements Store {
   }
 
   @Override
-  public boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+  public boolean putIfAbsent(String name, ByteSource bytes) throws IOException {
     Path file = root.resolve(name);
     Path draft = Files.createDirectories(root.resolve(DRAFTS)).resolve(UUID.randomUUID() + ".tmp");
     removeAbandonedDrafts();
@@ -63,11 +63,9 @@ public final class FolderStore implements Store {
     return isNew;
   }
 
-  private static void write(Path draft, byte[] bytes) throws IOException {
+  private static void write(Path draft, ByteSource bytes) throws IOException {
     try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
-      for (int done = 0; done < bytes.length; ) {
-        done += out.write(ByteBuffer.wrap(bytes, done, Math.min(WRITE_BYTES, bytes.length - done)));
-      }
+      bytes.copyTo(Channels.newOutputStream(out));
       out.force(true);
     }
   }
@@ -83,9 +81,9 @@ public final class FolderStore implements Store {
   }
 
   @Override
-  public Optional<byte[]> get(String name) throws IOException {
-    try {
-      return Optional.of(Files.readAllBytes(root.resolve(name)));
+  public <T> Optional<T> read(String name, Reader<T> reader) throws IOException {
+    try (InputStream in = Files.newInputStream(root.resolve(name))) {
+      return Optional.of(reader.from(in));
     } catch (NoSuchFileException absent) {
       return Optional.empty();
     }
@@ -95,7 +93,7 @@ public final class FolderStore implements Store {
   public List<String> list(String folder) throws IOException {
     try (Stream<Path> entries = Files.list(root.resolve(folder))) {
       return entries.map(entry -> String.valueOf(entry.getFileName())).sorted().toList();
-    } catch (NoSuchFileException absent) {
+    } catch (NoSuchFileException | NotDirectoryException absent) {
       return List.of();
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);

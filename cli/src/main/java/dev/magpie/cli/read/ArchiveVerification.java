@@ -31,21 +31,23 @@ final class ArchiveVerification {
         new ArchiveCheck(
             archive,
             new ClusterSource(cluster),
+            result -> new RowJudge(layout, result),
             fault -> json.print(Map.of("fault", fault), TextTable.printable(fault)));
     long first = Objects.requireNonNullElse(windows.from(), archive.origin().firstWindow());
     long last = windows.to() != null ? windows.to() : check.lastWindow();
     ArchiveCheck.Total total;
     try (Activity activity = new Activity("Checking the archive")) {
-      total = check.run(first, last, at -> activity.update("Checking from window " + at));
+      total = check.run(first, last, at -> activity.update("Checking window " + at));
     }
     json.print(
         total,
         String.format(
             Locale.ROOT,
-            "%s: %,d windows, %,d events, %,d faults",
+            "%s: %,d windows, %,d events (%,d compared with the cluster's own), %,d faults",
             Terminal.OUT.verdict(total.ok(), "ok", "FAILED"),
             total.windows(),
             total.events(),
+            total.replayedEvents(),
             total.faults()));
     return total.ok() ? 0 : 1;
   }

@@ -1,11 +1,13 @@
 package dev.magpie.cli.read;
 
 import dev.magpie.archive.Archive;
+import dev.magpie.archive.Beginning;
 import dev.magpie.archive.ClusterSource;
 import dev.magpie.archive.Contents;
 import dev.magpie.archive.ExportMetrics;
 import dev.magpie.archive.Exporter;
 import dev.magpie.archive.Manifest;
+import dev.magpie.archive.Source;
 import dev.magpie.archive.store.FolderStore;
 import dev.magpie.archive.store.Store;
 import dev.magpie.cli.options.JsonOption;
@@ -51,9 +53,16 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init")
 public final class ExportCommand implements Callable<Integer> {
+  private interface Step<T> {
+    T run() throws IOException, InterruptedException;
+  }
+
+  private static final long PAUSE_MS = 1000;
   private static final long USUAL_EVERY_MS = Durations.parseMs("5m");
   private static final Pattern PART = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
   private static final Pattern ADDRESS = Pattern.compile("(.+):(\\d{1,5})");
+
+  private final Reporter reporter = new Reporter();
 
   @Spec private CommandSpec spec;
   @Mixin private JsonOption json;
@@ -70,7 +79,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "W",
-      description = "Where a new archive begins (nine tenths of the retention ago).")
+      description = "Where a new archive begins (the oldest events that are not about to expire).")
   private @Nullable String from;
 
   @Option(names = "--to-window", paramLabel = "W", description = "The last window (the newest).")
@@ -78,7 +87,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   // For a standing export. Off, since it never ends. It only chooses what the command does, so it
   // has no figures and no journal entry.
-  @Option(names = "--follow", description = "Goes on for ever. Once begun, it outlasts outages.")
+  @Option(names = "--follow", description = "Goes on for ever, and outlasts outages.")
   private boolean follow;
 
   @Option(
@@ -110,9 +119,9 @@ public final class ExportCommand implements Callable<Integer> {
             to == null ? null : WindowName.parse("--to-window", to));
     InetSocketAddress metricsAt = metrics == null ? null : addressOf(metrics);
     Store store = stores.open(place);
-    ClusterApi cluster = url.discover();
-    ClusterSettings settings = cluster.read(NodeApi::settings);
-    WindowOptions.Windows windows = named.resolve(cluster);
+    ClusterApi cluster = patiently(url::discover);
+    ClusterSettings settings = patiently(() -> cluster.read(NodeApi::settings));
+    WindowOptions.Windows windows = patiently(() -> named.resolve(cluster));
     List<Integer> groups = groupsOf(settings.layout().groups());
     long everyMs = everyMs(settings);
     if (store instanceof FolderStore folder && "https".equals(cluster.urls().get(0).getScheme())) {
@@ -120,14 +129,14 @@ public final class ExportCommand implements Callable<Integer> {
     }
     ClusterSource source = new ClusterSource(cluster);
     long last = follow ? Exporter.NO_END : windows.to() != null ? windows.to() : source.latest();
-    Archive archive = open(store, cluster, settings, windows.from(), last);
+    Archive archive = patiently(() -> open(store, cluster, settings, windows.from(), last));
 
     Thread discovery = new Thread(() -> cluster.keepDiscovering(() -> {}), "discovery");
     discovery.setDaemon(true);
     discovery.start();
     Exporter.Progress done;
     try (Activity activity = new Activity("Exporting")) {
-      Exporter exporter = new Exporter(archive, source, groups, everyMs, new Reporter());
+      Exporter exporter = patiently(() -> new Exporter(archive, source, groups, everyMs, reporter));
       try (ExportMetrics served =
           metricsAt == null ? null : new ExportMetrics(metricsAt, settings, exporter::progress)) {
         exporter.run(last, now -> activity.update(describe(now)));
@@ -147,35 +156,78 @@ public final class ExportCommand implements Callable<Integer> {
             done.events(),
             done.files(),
             done.bytes()));
-    if (done.missingWindows() > 0) {
+    // Who names a first window asks for all since then, also for what earlier runs were to export.
+    if (done.missingWindows() > 0
+        || (windows.from() != null && archive.missingWindows(groups, windows.from(), last) > 0)) {
       throw new IOException("the archive has gaps, which its manifests name");
     }
     return 0;
   }
 
-  private static Archive open(
+  /** With {@code --follow}, a step of the start is tried until the cluster and the store answer. */
+  private <T> T patiently(Step<T> step) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return step.run();
+      } catch (IOException failure) {
+        if (!follow) {
+          throw failure;
+        }
+        reporter.failed("the start", failure);
+        Thread.sleep(PAUSE_MS);
+      }
+    }
+  }
+
+  private Archive open(
       Store store, ClusterApi cluster, ClusterSettings settings, @Nullable Long wanted, long last)
       throws IOException, InterruptedException {
-    ClusterSource source = new ClusterSource(cluster);
-    long latest = source.latest();
-    // The very oldest events would expire before their turn came.
-    long usual = latest - settings.retentionMs() / settings.layout().windowMs() / 10 * 9;
-    long first = Math.max(0, Objects.requireNonNullElse(wanted, usual));
-    first = first > latest ? first : source.firstPublishedFrom(first);
-
+    Source source = new ClusterSource(cluster);
     String id = Objects.requireNonNull(cluster.clusterId());
     Optional<Long> begun =
         Archive.open(store, id, settings.layout()).map(it -> it.origin().firstWindow());
-    if (wanted != null && begun.isPresent() && first < begun.get()) {
-      throw new IllegalArgumentException(
-          "%s begins with window %s, and grows only at its end".formatted(store, begun.get()));
+    long first;
+    if (wanted == null) {
+      first = begun.isPresent() ? begun.get() : usualBeginning(source, settings);
+    } else {
+      first = begun.isPresent() && wanted >= begun.get() ? begun.get() : ownFrom(wanted, source);
     }
-    if (last < begun.orElse(first)) {
+    requireBeginning(store, begun.orElse(first), wanted == null ? Long.MAX_VALUE : first, last);
+    Archive archive = Archive.openOrBegin(store, id, settings.layout(), first);
+    // Another exporter may have begun it meanwhile.
+    requireBeginning(
+        store, archive.origin().firstWindow(), wanted == null ? Long.MAX_VALUE : first, last);
+    return archive;
+  }
+
+  private static void requireBeginning(Store store, long begins, long wanted, long last) {
+    if (wanted < begins) {
       throw new IllegalArgumentException(
-          "the archive begins with window %s, which is after %s"
-              .formatted(begun.orElse(first), last));
+          "%s begins with window %s, and grows only at its end".formatted(store, begins));
     }
-    return Archive.openOrBegin(store, id, settings.layout(), first);
+    if (last < begins) {
+      throw new IllegalArgumentException(
+          "the archive begins with window %s, which is after %s".formatted(begins, last));
+    }
+  }
+
+  private long ownFrom(long wanted, Source source) throws IOException, InterruptedException {
+    long first = source.first();
+    if (wanted < first) {
+      reporter.warn("This cluster has no events from before its first window, " + first + ".");
+    }
+    return Math.max(wanted, first);
+  }
+
+  private long usualBeginning(Source source, ClusterSettings settings)
+      throws IOException, InterruptedException {
+    Beginning beginning = Beginning.of(source, settings);
+    if (beginning.oldestKept() < beginning.window()) {
+      reporter.warn(
+          "Windows %s to %s are about to expire, so a new archive begins after them unless --from names them."
+              .formatted(beginning.oldestKept(), beginning.window() - 1));
+    }
+    return beginning.window();
   }
 
   private long everyMs(ClusterSettings settings) {
@@ -223,11 +275,11 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     @Override
-    public void failed(String what, IOException failure) {
+    public void failed(String what, Throwable failure) {
       warn("Trouble with " + what + ": " + failure);
     }
 
-    private void warn(String line) {
+    void warn(String line) {
       spec.commandLine().getErr().println(TextTable.printable(line));
     }
   }

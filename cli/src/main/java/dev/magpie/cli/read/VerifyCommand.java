@@ -106,7 +106,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--archive",
       paramLabel = "PLACE",
-      description = "Checks the files that export wrote there, and their counts. By default, all.")
+      description = "Checks the files that export wrote there, and their rows. By default, all.")
   private @Nullable String archive;
 
   @Mixin private StoreOption stores;

@@ -1,7 +1,9 @@
 package dev.magpie.cli.backup;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import dev.magpie.archive.store.MutableStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -71,9 +73,9 @@ final class MemoryBucket implements MutableStore {
   }
 
   @Override
-  public boolean putIfAbsent(String name, byte[] bytes) throws IOException {
+  public boolean putIfAbsent(String name, ByteSource bytes) throws IOException {
     step();
-    return writeIf(!files.containsKey(name), name, bytes);
+    return writeIf(!files.containsKey(name), name, bytes.read());
   }
 
   @Override
@@ -99,10 +101,13 @@ final class MemoryBucket implements MutableStore {
   }
 
   @Override
-  public Optional<byte[]> get(String name) throws IOException {
+  public <T> Optional<T> read(String name, Reader<T> reader) throws IOException {
     step();
     downloads++;
-    return Optional.ofNullable(files.get(name));
+    byte[] bytes = files.get(name);
+    return bytes == null
+        ? Optional.empty()
+        : Optional.of(reader.from(new ByteArrayInputStream(bytes)));
   }
 
   @Override

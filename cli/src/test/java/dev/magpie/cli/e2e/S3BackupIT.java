@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A backup goes through a real S3 server, which fails, while the commands are killed. */
-@EndToEnd(cores = 3)
+@EndToEnd(cores = 3, lengthy = true)
 class S3BackupIT {
   private static final String PLACE = "s3://" + S3Server.BUCKET + "/a/b";
   private static final String FILES = " /" + S3Server.BUCKET + "/a/b/";

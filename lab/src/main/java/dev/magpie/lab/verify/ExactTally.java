@@ -38,8 +38,8 @@ public final class ExactTally {
   private long sampledEvents;
   private @Nullable SuspectTally suspects;
 
-  /** One that can also judge this result's suspects, if it is given batches. */
-  static ExactTally judging(WindowResult result) {
+  /** One that can also judge this result's suspects, if it is told the sources. */
+  public static ExactTally judging(WindowResult result) {
     ExactTally tally = new ExactTally();
     tally.suspects = result.suspects().isEmpty() ? null : new SuspectTally(result);
     return tally;
@@ -109,6 +109,16 @@ public final class ExactTally {
     add(merchant, 0, merchant.length, event.region(), event.latencyUs(), redated);
     if (event.failed()) {
       addFailure(event.region());
+    }
+  }
+
+  /** Counts an event with all that a result can claim of it. */
+  public void add(String source, Event event, boolean redated, boolean sampled) {
+    add(event, redated);
+    addSource(source);
+    sampledEvents += sampled ? 1 : 0;
+    if (suspects != null) {
+      suspects.add(source, event);
     }
   }
 

@@ -1,6 +1,9 @@
 package dev.magpie.lab.verify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Suspect;
 import java.math.BigInteger;
@@ -18,9 +21,9 @@ final class SuspectTally {
     final NameCounts byMerchant = new NameCounts();
     long total;
 
-    void add(Batch batch, Batch.Cursor event) {
-      bySource.merge(batch.id().source(), 1L, Long::sum);
-      byMerchant.add(batch.bytes(), event.merchantOffset(), event.merchantLength(), 1);
+    void add(String source, byte[] merchant, int offset, int length) {
+      bySource.merge(source, 1L, Long::sum);
+      byMerchant.add(merchant, offset, length, 1);
       total++;
     }
 
@@ -48,13 +51,26 @@ final class SuspectTally {
   }
 
   void add(Batch batch, Batch.Cursor event) {
-    eventsBySource.merge(batch.id().source(), 1L, Long::sum);
-    if (event.latencyUs() > slowUs.getOrDefault(event.region(), Long.MAX_VALUE)) {
-      slow.add(batch, event);
+    String source = batch.id().source();
+    for (Bad bad : count(source, event.region(), event.latencyUs(), event.failed())) {
+      bad.add(source, batch.bytes(), event.merchantOffset(), event.merchantLength());
     }
-    if (event.failed()) {
-      failed.add(batch, event);
+  }
+
+  void add(String source, Event event) {
+    for (Bad bad : count(source, event.region(), event.latencyUs(), event.failed())) {
+      byte[] merchant = event.merchant().getBytes(UTF_8);
+      bad.add(source, merchant, 0, merchant.length);
     }
+  }
+
+  /** Counts an event for its source, and gives the kinds of which it is a bad one. */
+  private List<Bad> count(String source, String region, long latencyUs, boolean hasFailed) {
+    eventsBySource.merge(source, 1L, Long::sum);
+    if (latencyUs > slowUs.getOrDefault(region, Long.MAX_VALUE)) {
+      return hasFailed ? List.of(slow, failed) : List.of(slow);
+    }
+    return hasFailed ? List.of(failed) : List.of();
   }
 
   SuspectTally addAll(SuspectTally other) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
@@ -111,6 +112,16 @@ class ReplayTest extends ServedApi {
     assertThatThrownBy(() -> get(PATH)).isInstanceOf(IOException.class);
     assertThat(readToEnd(connectAndSay(rawGet(PATH))))
         .endsWith(",1,false\n\r\n17\r\n\"BROKEN OFF: disk gone\n\r\n");
+  }
+
+  /** An exporter learns so why a replay broke off. */
+  @Test
+  void csvWithoutEventsHasTheStatusOfALossAtItsEnd() throws Exception {
+    SavedBatch none = new SavedBatch(LARGE.open(), Batch.of(LARGE.batch().id(), List.of()));
+    backend.replays =
+        group -> replayOf(10_000, none, failedFuture(Refusal.gone(Gone.LOST, "given up")));
+    assertThat(get(PATH).statusCode()).isEqualTo(410);
+    assertThat(get(PATH).body()).contains("\"gone\":\"lost\"");
   }
 
   @Test
