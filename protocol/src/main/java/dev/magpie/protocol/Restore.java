@@ -86,6 +86,7 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
    * @param backup differs whenever the contents do, so that two backups cannot be mixed
    * @param shape absent if there are no summaries
    * @param cutShort windows that lack events which only the old cluster counted. In order
+   * @param lostFrom the windows from this one up to the first piece were there, but are lost
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Plan(
@@ -93,7 +94,8 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
       long windowMs,
       StoredSummary.@Nullable Shape shape,
       List<Run> runs,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rollup.Windows> cutShort) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rollup.Windows> cutShort,
+      @Nullable Long lostFrom) {
     /** A plan lies in one document of the metadata. */
     public static final int MAX_RUNS = 100_000;
 
@@ -105,7 +107,8 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
         long windowMs,
         StoredSummary.@Nullable Shape shape,
         List<Run> runs,
-        @Nullable List<Rollup.Windows> cutShort) {
+        @Nullable List<Rollup.Windows> cutShort,
+        @Nullable Long lostFrom) {
       if (backup == null || runs == null || runs.isEmpty() || runs.size() > MAX_RUNS) {
         throw Refusal.invalid("runs", "must list 1 to " + MAX_RUNS + " runs of a named backup");
       }
@@ -126,10 +129,14 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
             "cut_short", "must list at most " + MAX_CUT_SHORT + " runs of windows");
       }
       this.cutShort = cutShort == null ? List.of() : List.copyOf(cutShort);
+      if (lostFrom != null && lostFrom < 0) {
+        throw Refusal.invalid("lost_from", "must not be negative");
+      }
+      this.lostFrom = lostFrom;
     }
 
     public Plan(String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
-      this(backup, windowMs, shape, runs, null);
+      this(backup, windowMs, shape, runs, null, null);
     }
 
     public long entries() {
@@ -137,7 +144,8 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
     }
 
     public long from() {
-      return runs.stream().mapToLong(Run::from).min().orElseThrow();
+      long first = runs.stream().mapToLong(Run::from).min().orElseThrow();
+      return lostFrom == null ? first : Math.min(first, lostFrom);
     }
 
     public Entry entryAt(long index) {

@@ -46,5 +46,8 @@ public final class Version {
   /** Declared views are stored in logs of their own. */
   public static final int VIEW_LANES_SINCE = 12;
 
+  /** A restore's plan may name lost windows before its first piece, and a backup carries marks. */
+  public static final int RESTORED_PAST_SINCE = 12;
+
   private Version() {}
 }

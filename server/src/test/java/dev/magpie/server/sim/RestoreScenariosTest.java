@@ -175,7 +175,10 @@ class RestoreScenariosTest {
     world.model.restoresAnOldBackup = true;
     Restore.Run run = new Restore.Run(Restore.Kind.RESULTS, WINDOW, 1, 1);
     insist(
-        () -> core().restores().begin(new Restore.Plan("b", 1000, null, List.of(run), cutShort)));
+        () ->
+            core()
+                .restores()
+                .begin(new Restore.Plan("b", 1000, null, List.of(run), cutShort, null)));
   }
 
   private CompletableFuture<Restore> addPiece() {

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Restore;
 import dev.magpie.protocol.Restore.Piece;
 import dev.magpie.protocol.Restore.Plan;
 import dev.magpie.protocol.Restore.Run;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Peers;
@@ -74,6 +75,10 @@ public final class Restores {
         throw Refusal.invalid("runs", "must list summaries, then results, and then history");
       }
       before = run;
+    }
+    if (plan.lostFrom() != null && context.format() < Version.RESTORED_PAST_SINCE) {
+      throw Refusal.conflict(
+          "the backup's first windows are lost, which only a finalized cluster can record; run magpie upgrade --finalize first");
     }
     if (feed.latest() < context.firstWindow()) {
       throw Refusal.unavailable("this cluster has not published its first result yet");
