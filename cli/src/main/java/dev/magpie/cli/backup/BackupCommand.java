@@ -7,7 +7,9 @@ import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Restore;
 import dev.magpie.protocol.Restore.Kind;
+import dev.magpie.protocol.Version;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -69,8 +71,14 @@ public final class BackupCommand implements Callable<Integer> {
           throw new IllegalArgumentException(
               place + " holds the backup of another cluster; give this one a folder of its own");
         }
+        // Before the files, for a run that is interrupted, and after them, for a restore meanwhile.
+        notePast(fetcher.peek(node -> node.get(RestoreCommand.PATH)), cluster, backup);
         ResultCopier.copy(cluster, fetcher, backup, activity, last + 1);
         new SummaryCopier(cluster, fetcher, backup, activity, last + 1).copy();
+        notePast(
+            Fetcher.ifOffered(cluster, RestoreCommand.PATH, SummaryCopier.SUMMARIES_FORMAT),
+            cluster,
+            backup);
         backup.setViews(Definitions.of(cluster));
         held = backup.holdings();
         backup.removeIf(held::canDoWithout);
@@ -91,6 +99,14 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private static void notePast(Optional<byte[]> restore, ClusterApi cluster, BackupFolder backup)
+      throws IOException, InterruptedException {
+    Optional<Past> past = restore.flatMap(json -> Past.of(Json.read(json, Restore.class)));
+    if (past.isPresent()) {
+      backup.setPast(past.get(), Fetcher.formatOf(cluster) >= Version.RESTORED_PAST_SINCE);
+    }
   }
 
   /** A copy of a cluster has its id, and an old cluster tells none, so a result is compared too. */

@@ -3,6 +3,7 @@ package dev.magpie.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -74,24 +76,44 @@ final class BackupFolder {
   /**
    * @param gaps by the checksum of a file of summaries, the windows that it names as missing. That
    *     is read from the file again if it is absent here, or does not match its own checksum
+   * @param notes apart from the contents, whose checksum the last release computes from what it
+   *     knows
    */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Manifest(
       int format,
       String sha256,
       @Nullable Contents contents,
       @Nullable SortedMap<String, List<Windows>> gaps,
-      @Nullable String gapsSha256) {}
+      @Nullable String gapsSha256,
+      @Nullable Notes notes,
+      @Nullable String notesSha256) {}
+
+  /**
+   * @param dropped no file that was ever unlisted ends later, or has a higher revision. A run that
+   *     was paused may yet delete such a file, so no new one takes its name
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Notes(@Nullable Past past, @Nullable Dropped dropped) {}
+
+  private record Dropped(long end, int revision) {}
 
   /** The files of each kind are disjoint, and have no revisions. */
   private static final int PLAIN_FORMAT = 1;
 
-  private static final int FORMAT = 2;
+  private static final int REVISED_FORMAT = 2;
+
+  /** It has a {@link Past}, which earlier releases would drop without a word. */
+  private static final int FORMAT = 3;
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final Place place;
   private final SortedMap<String, List<Windows>> gaps = new TreeMap<>();
   private final Map<Part, String> damage = new LinkedHashMap<>();
   private Contents contents;
+  private Notes notes = new Notes(null, null);
+  private boolean barsEarlierReleases;
   private @Nullable Part openFile;
   private List<String> openLines = List.of();
 
@@ -140,13 +162,17 @@ final class BackupFolder {
     if (manifest == null || manifest.contents() == null) {
       throw new IllegalArgumentException(damaged);
     }
-    if (!digestOf(manifest.contents()).equals(manifest.sha256())) {
+    if (!digestOf(manifest.contents()).equals(manifest.sha256())
+        || !Objects.equals(
+            manifest.notes() == null ? null : digestOf(manifest.notes()), manifest.notesSha256())) {
       throw new IllegalArgumentException(file + " is damaged: its checksum does not match");
     }
     BackupFolder backup = new BackupFolder(place, manifest.contents());
     if (manifest.gaps() != null && digestOf(manifest.gaps()).equals(manifest.gapsSha256())) {
       backup.gaps.putAll(manifest.gaps());
     }
+    backup.notes = Objects.requireNonNullElse(manifest.notes(), backup.notes);
+    backup.barsEarlierReleases = manifest.format() == FORMAT;
     return backup;
   }
 
@@ -156,6 +182,17 @@ final class BackupFolder {
 
   Contents contents() {
     return contents;
+  }
+
+  Optional<Past> past() {
+    return Optional.ofNullable(notes.past());
+  }
+
+  /** From the first window that it knows of to the end of its last file, damaged or not. */
+  Range<Long> span() {
+    long end = contents.parts().stream().mapToLong(part -> part.run().end()).max().orElse(0);
+    long from = contents.parts().stream().mapToLong(part -> part.run().from()).min().orElse(0);
+    return Range.closedOpen(Math.min(from, past().map(Past::firstWindow).orElse(from)), end);
   }
 
   /** Finds out which files are damaged, and which windows the others cover. */
@@ -253,7 +290,8 @@ final class BackupFolder {
   /** Under the name of a listed file that had just these bytes, or else under a new one. */
   private Part store(Run run, byte[] bytes, int longestLine) throws IOException {
     String sha256 = sha256Of(bytes);
-    int revision = 0;
+    Dropped dropped = notes.dropped();
+    int revision = dropped != null && run.end() <= dropped.end() ? dropped.revision() + 1 : 0;
     for (Part listed : contents.parts()) {
       if (listed.run().equals(run)) {
         if (listed.sha256().equals(sha256) && place.rewrite(nameOf(listed), bytes)) {
@@ -280,6 +318,15 @@ final class BackupFolder {
     writeManifest();
   }
 
+  /** Earlier releases are barred only once the cluster can no longer go back to them. */
+  void setPast(Past past, boolean isFinalized) throws IOException {
+    if (!past.equals(notes.past()) || (isFinalized && !barsEarlierReleases)) {
+      notes = new Notes(past, notes.dropped());
+      barsEarlierReleases |= isFinalized;
+      writeManifest();
+    }
+  }
+
   void setShape(Shape shape) throws IOException {
     update(shape, contents.parts(), contents.finished());
   }
@@ -292,11 +339,21 @@ final class BackupFolder {
         .parts()
         .forEach(part -> (isSpare.test(part, coveredBy(part)) ? spare : kept).add(part));
     gaps.keySet().retainAll(kept.stream().map(Part::sha256).collect(Collectors.toSet()));
+    spare.forEach(this::noteDropped);
     update(contents.shape(), kept, contents.finished());
     for (Part part : spare) {
       damage.remove(part);
       place.delete(nameOf(part));
     }
+  }
+
+  private void noteDropped(Part part) {
+    Dropped old = Objects.requireNonNullElse(notes.dropped(), new Dropped(0, 0));
+    notes =
+        new Notes(
+            notes.past(),
+            new Dropped(
+                Math.max(old.end(), part.run().end()), Math.max(old.revision(), part.revision())));
   }
 
   private void update(@Nullable Shape shape, List<Part> parts, boolean finished)
@@ -310,6 +367,10 @@ final class BackupFolder {
   /** The file's line that spans this window. The last file that was read stays in memory. */
   String lineAt(Part part, long window) throws IOException {
     return linesOf(part).get((int) ((window - part.run().from()) / part.run().windows()));
+  }
+
+  JsonNode resultAt(Part part, long window) throws IOException {
+    return Json.MAPPER.readTree(lineAt(part, window));
   }
 
   RangeSummary summaryAt(Part part, long window) throws IOException {
@@ -352,9 +413,17 @@ final class BackupFolder {
   }
 
   private void writeManifest() throws IOException {
-    int format = isPlain() ? PLAIN_FORMAT : FORMAT;
+    int format = barsEarlierReleases ? FORMAT : isPlain() ? PLAIN_FORMAT : REVISED_FORMAT;
     place.writeManifest(
-        Json.toBytes(new Manifest(format, digestOf(contents), contents, gaps, digestOf(gaps))));
+        Json.toBytes(
+            new Manifest(
+                format,
+                digestOf(contents),
+                contents,
+                gaps,
+                digestOf(gaps),
+                notes,
+                digestOf(notes))));
   }
 
   private boolean isPlain() {

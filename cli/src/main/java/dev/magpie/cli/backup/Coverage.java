@@ -22,8 +22,13 @@ record Coverage(
     List<Windows> withoutSummaries) {
   /** Windows between the last result and {@code end} count as lost too. */
   static Coverage of(Holdings held, long end) {
+    return of(held, end, end);
+  }
+
+  /** So do those between {@code from} and the first result. */
+  static Coverage of(Holdings held, long from, long end) {
     RangeSet<Long> results = held.covered(Kind.RESULTS);
-    long first = results.isEmpty() ? end : Math.min(end, results.span().lowerEndpoint());
+    long first = results.isEmpty() ? from : Math.min(from, results.span().lowerEndpoint());
     return new Coverage(
         WindowSets.sizeOf(results),
         held.summaryCount(),
@@ -39,7 +44,7 @@ record Coverage(
         + linesOf("Without summaries: ", withoutSummaries, windowMs);
   }
 
-  private static String linesOf(String label, List<Windows> runs, long windowMs) {
+  static String linesOf(String label, List<Windows> runs, long windowMs) {
     return runs.stream()
         .map(run -> "  " + label + WindowSets.describe(run, windowMs) + "\n")
         .collect(Collectors.joining());

@@ -1,38 +1,92 @@
 package dev.magpie.cli.backup;
 
+import com.google.common.collect.Maps;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.ViewDefinition;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
-/** Copies the definitions of views and objectives. Their contents travel with the summaries. */
-final class Definitions {
+/**
+ * What became of a backup's views and objectives in a restore. Their contents travel with the
+ * summaries.
+ *
+ * @param displaced the cluster has one of its own under that name, which counts other events
+ * @param failures a sentence for each that it did not take
+ */
+record Definitions(List<String> displaced, List<String> failures) {
   private static final String PATH = "/v1/views";
-
-  private Definitions() {}
 
   /** A cluster before 0.6 has none. */
   static List<ViewDefinition> of(ClusterApi cluster) throws IOException, InterruptedException {
-    try {
-      return Json.read(cluster.read(node -> node.get(PATH)), ViewDefinition.All.class).views();
-    } catch (Refusal refusal) {
-      if (refusal.status() != Refusal.NOT_FOUND) {
-        throw refusal;
+    return Fetcher.ifOffered(cluster, PATH, Version.LABELS_SINCE)
+        .map(Definitions::parse)
+        .orElse(List.of());
+  }
+
+  private static List<ViewDefinition> parse(byte[] json) {
+    return Json.read(json, ViewDefinition.All.class).views();
+  }
+
+  /**
+   * One that the cluster already has stays. If it counts the same events, it gets the backup's
+   * first window, or an objective's period would begin anew.
+   */
+  static Definitions restore(ClusterApi cluster, List<ViewDefinition> saved)
+      throws IOException, InterruptedException {
+    Definitions outcome = new Definitions(new ArrayList<>(), new ArrayList<>());
+    List<ViewDefinition> present = saved.isEmpty() ? List.of() : of(cluster);
+    for (ViewDefinition one : saved) {
+      Optional<ViewDefinition> own = namesakeOf(one, present);
+      if (own.isPresent() && !countTheSame(own.get(), one)) {
+        outcome.displaced.add(titleOf(one));
+      } else if (own.isEmpty() || own.get().fromWindow() > one.fromWindow()) {
+        put(cluster, own.orElse(one).from(one.fromWindow()))
+            .ifPresent(why -> outcome.failures.add("it did not take " + titleOf(one) + ": " + why));
       }
-      return List.of();
+    }
+    return outcome;
+  }
+
+  /** Gives the reason if it fails. */
+  private static Optional<String> put(ClusterApi cluster, ViewDefinition wanted)
+      throws IOException, InterruptedException {
+    byte[] body = Json.toBytes(wanted);
+    try {
+      byte[] answer = cluster.read(node -> node.send("PUT", PATH + "/" + wanted.name(), body));
+      return namesakeOf(wanted, parse(answer))
+              .filter(now -> now.fromWindow() <= wanted.fromWindow())
+              .isPresent()
+          ? Optional.empty()
+          : Optional.of("a node of 0.6 keeps the later first window, so remove it there first");
+    } catch (Refusal refusal) {
+      return Optional.of(refusal.detail());
     }
   }
 
-  /** One that the cluster already has under the same name stays. */
-  static void restore(ClusterApi cluster, List<ViewDefinition> saved)
-      throws IOException, InterruptedException {
-    List<ViewDefinition> present = of(cluster);
-    for (ViewDefinition one : saved) {
-      if (present.stream().noneMatch(it -> it.hasName(one.name(), one.objective() != null))) {
-        cluster.read(node -> node.send("PUT", PATH + "/" + one.name(), Json.toBytes(one)));
-      }
-    }
+  private static Optional<ViewDefinition> namesakeOf(ViewDefinition one, List<ViewDefinition> all) {
+    return all.stream().filter(it -> it.hasName(one.name(), one.objective() != null)).findAny();
+  }
+
+  private static boolean countTheSame(ViewDefinition one, ViewDefinition other) {
+    return conditionsOf(one).equals(conditionsOf(other))
+        && (one.objective() != null && other.objective() != null
+            ? one.objective().underUs() == other.objective().underUs()
+            : Set.copyOf(one.by()).equals(Set.copyOf(other.by()))
+                && Set.copyOf(one.merchants()).equals(Set.copyOf(other.merchants())));
+  }
+
+  private static Map<String, Set<String>> conditionsOf(ViewDefinition definition) {
+    return Maps.transformValues(definition.where(), Set::copyOf);
+  }
+
+  private static String titleOf(ViewDefinition one) {
+    return (one.objective() == null ? "the view " : "the objective ") + one.name();
   }
 }

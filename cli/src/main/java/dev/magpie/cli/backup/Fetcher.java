@@ -4,9 +4,11 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.magpie.client.http.ClusterApi;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import java.io.IOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +25,28 @@ final class Fetcher {
 
   Fetcher(ClusterApi cluster) {
     this.cluster = cluster;
+  }
+
+  /** The format by which a cluster runs. One of the first releases tells none. */
+  static int formatOf(ClusterApi cluster) throws IOException, InterruptedException {
+    byte[] status = cluster.read(node -> node.get("/v1/status"));
+    return Json.MAPPER.readTree(status).path("format").asInt();
+  }
+
+  /** Empty if the cluster is of a release without this route, which came with that format. */
+  static Optional<byte[]> ifOffered(ClusterApi cluster, String path, int since)
+      throws IOException, InterruptedException {
+    try {
+      return Optional.of(cluster.read(node -> node.patient().get(path)));
+    } catch (Refusal refusal) {
+      if (refusal.status() != Refusal.NOT_FOUND) {
+        throw refusal;
+      } else if (formatOf(cluster) >= since) {
+        throw new IOException(
+            URI.create(path).getPath() + " gave 404; a proxy must let that path through", refusal);
+      }
+      return Optional.empty();
+    }
   }
 
   /** Empty after a failure. It throws only if the cluster has stopped answering altogether. */

@@ -8,12 +8,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** A backup's folder. A lock admits one writer, so a file that is not listed may be replaced. */
 final class FolderPlace implements Place {
+  private static final int TRIES = 3;
+
   private final Path folder;
+  private boolean mayMend;
 
   FolderPlace(Path folder) {
     this.folder = folder;
@@ -25,6 +29,7 @@ final class FolderPlace implements Place {
     if (isPrivate) {
       PrivateFolders.closeToOthers(folder);
     }
+    mayMend = true;
     return FolderLock.toWrite(folder);
   }
 
@@ -35,7 +40,11 @@ final class FolderPlace implements Place {
 
   @Override
   public Optional<byte[]> readManifest() throws IOException {
-    return Files.exists(folder.resolve(MANIFEST)) ? Optional.of(read(MANIFEST)) : Optional.empty();
+    try {
+      return Optional.of(read(MANIFEST));
+    } catch (NoSuchFileException absent) {
+      return Optional.empty();
+    }
   }
 
   @Override
@@ -82,18 +91,29 @@ final class FolderPlace implements Place {
     }
   }
 
+  /**
+   * A backup fetches a file that it cannot read again, which does no harm. A restore would leave it
+   * out for good, and so fails.
+   */
   @Override
-  public Optional<String> faultOf(String name, String sha256) {
+  public Optional<String> faultOf(String name, String sha256) throws IOException {
     Path file = folder.resolve(name);
-    try {
-      if (!Files.exists(file)) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().equals(sha256)
+            ? Optional.empty()
+            : Optional.of(file + " is damaged");
+      } catch (NoSuchFileException absent) {
         return Optional.of(file + " is missing");
+      } catch (IOException e) {
+        String fault = file + " cannot be read: " + e;
+        if (mayMend || Files.isDirectory(file)) {
+          return Optional.of(fault);
+        } else if (tries == TRIES) {
+          throw new IOException(
+              fault + "\nIf it never can be, move it away, and give --skip-damaged.", e);
+        }
       }
-      return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().equals(sha256)
-          ? Optional.empty()
-          : Optional.of(file + " is damaged");
-    } catch (IOException e) {
-      return Optional.of(file + " cannot be read: " + e.getMessage());
     }
   }
 

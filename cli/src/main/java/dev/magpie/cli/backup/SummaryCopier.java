@@ -15,7 +15,6 @@ import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.Rollup.Missing;
@@ -34,7 +33,8 @@ import java.util.List;
  * windows are dropped after a month, once the folder's history covers them.
  */
 final class SummaryCopier {
-  private static final int SUMMARIES_FORMAT = 9;
+  /** It brought restores too. */
+  static final int SUMMARIES_FORMAT = 9;
 
   /** For how long a new cluster takes a restore by default, and the hour in which it began. */
   private static final long HEIR_MS = Duration.ofDays(30).plusHours(1).toMillis();
@@ -58,25 +58,16 @@ final class SummaryCopier {
   }
 
   static ClusterApi.Read<StoredSummary> summaryOf(Range<Long> windows) {
-    String path =
-        "/v1/summary?from=" + windows.lowerEndpoint() + "&to=" + (windows.upperEndpoint() - 1);
-    return node -> Json.read(node.patient().get(path), StoredSummary.class);
+    return node -> Json.read(node.patient().get(pathOf(windows)), StoredSummary.class);
+  }
+
+  private static String pathOf(Range<Long> windows) {
+    return "/v1/summary?from=" + windows.lowerEndpoint() + "&to=" + (windows.upperEndpoint() - 1);
   }
 
   /** Does nothing for a cluster before 0.4, which hands out no summaries. */
   void copy() throws IOException, InterruptedException {
-    try {
-      cluster.read(summaryOf(spanOf(0)));
-    } catch (Refusal refusal) {
-      if (refusal.status() != Refusal.NOT_FOUND) {
-        throw refusal;
-      }
-      byte[] status = cluster.read(node -> node.get("/v1/status"));
-      if (Json.MAPPER.readTree(status).path("format").asInt() >= SUMMARIES_FORMAT) {
-        throw new IOException(
-            "the cluster has summaries, but /v1/summary gave 404; a proxy must let that path through",
-            refusal);
-      }
+    if (Fetcher.ifOffered(cluster, pathOf(spanOf(0)), SUMMARIES_FORMAT).isEmpty()) {
       return;
     }
     ClusterSettings settings = cluster.read(NodeApi::settings);

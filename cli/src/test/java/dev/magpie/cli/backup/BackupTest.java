@@ -205,6 +205,23 @@ class BackupTest extends MemoryClusters {
   }
 
   @Test
+  void aFileThatCannotBeReadIsNotSkippedAsDamageButIsFetchedAgain() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    publish(cluster, 2 * HOUR, 1);
+    cluster.backUpTo(folder);
+    Path file = Folders.filesIn(folder.resolve("results")).get(0);
+    Files.delete(file);
+    // Even root cannot read that.
+    Files.createSymbolicLink(file, file);
+
+    assertThatThrownBy(() -> heirAt(START + 100).restoreFrom(folder, "--skip-damaged"))
+        .hasMessageContaining(file + " cannot be read");
+
+    cluster.backUpTo(folder);
+    assertRestores(folder, 8, 8);
+  }
+
+  @Test
   void aSummaryThatTheClusterRefusesIsNamedAndHoldsUpNoOther() throws Exception {
     MemoryCluster cluster = found(START, MONTH_MS);
     publish(cluster, HOUR - 1, 1);

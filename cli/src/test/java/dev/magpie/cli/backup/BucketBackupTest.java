@@ -95,6 +95,23 @@ class BucketBackupTest extends MemoryClusters {
   }
 
   @Test
+  void aRunThatIsPausedBeforeItDeletesAFileSparesOneThatALaterRunLists() throws Exception {
+    BackupFolder paused = BackupFolder.open(new BucketPlace(earlier));
+    // The two steps of the manifest's write come first.
+    earlier.atStep(
+        2,
+        () -> {
+          cluster.lose(START + HOUR, START + HOUR + 1);
+          cluster.backUpTo(new BucketPlace(earlier));
+        });
+
+    paused.removeIf((file, covered) -> file.run().kind() == Kind.RESULTS);
+
+    assertThat(earlier.hasActed()).isTrue();
+    assertHolds(earlier, 1);
+  }
+
+  @Test
   void aWriteThatIsSentTwiceIsNoRival() throws Exception {
     MemoryBucket bucket = new MemoryBucket();
     bucket.repeatsWrites = true;

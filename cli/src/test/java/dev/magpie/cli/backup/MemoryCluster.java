@@ -84,6 +84,8 @@ final class MemoryCluster implements AutoCloseable {
   final NodeApi api;
   final ScriptedPublisher publisher;
 
+  volatile String id;
+
   /** Those of each window that is published. */
   Doubts doubts = Doubts.NONE;
 
@@ -135,6 +137,7 @@ final class MemoryCluster implements AutoCloseable {
     this.stores = stores;
     this.publisher = publisher;
     this.firstWindow = firstWindow;
+    id = "cluster-" + firstWindow;
     this.retentionMs = retentionMs;
     Member self = new Member("n", "m", null, Set.of(), "", "", "", Availability.READY);
     ClusterView view =
@@ -363,7 +366,6 @@ final class MemoryCluster implements AutoCloseable {
     if (Set.of("results", "rollups", "restores").contains(method)) {
       beforeRequest.run();
     }
-    String id = "cluster-" + firstWindow;
     Backend.Published published = new Backend.Published(past.oldestResult(), feed.latest());
     return switch (method) {
       case "clusterId" -> id;
