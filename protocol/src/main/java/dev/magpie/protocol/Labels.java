@@ -250,6 +250,11 @@ public final class Labels implements Comparable<Labels> {
     return null;
   }
 
+  /** The tuple as it is spelt out. */
+  public byte[] toBytes() {
+    return bytes.clone();
+  }
+
   /** What the tuple takes where it is spelt out. */
   public int encodedBytes() {
     return bytes.length;

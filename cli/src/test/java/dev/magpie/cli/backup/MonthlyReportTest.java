@@ -186,18 +186,18 @@ class MonthlyReportTest {
     }
 
     @Override
-    public @Nullable Column<Map<String, String>> labels() {
+    public @Nullable Column<byte[]> labels() {
       return null;
     }
 
     @Override
     public Column<String> regions() {
-      return Column.of(new int[size()], 1, any -> "eu");
+      return Column.of(new int[size()], any -> "eu");
     }
 
     @Override
     public Column<String> merchants() {
-      return Column.of(IntStream.range(0, size()).toArray(), size(), i -> requests.get(i).merchant);
+      return Column.of(IntStream.range(0, size()).toArray(), i -> requests.get(i).merchant);
     }
 
     @Override

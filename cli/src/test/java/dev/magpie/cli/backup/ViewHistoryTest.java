@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.summary.RangeSummary.Gap;
@@ -183,18 +184,18 @@ class ViewHistoryTest {
     }
 
     @Override
-    public Column<Map<String, String>> labels() {
-      return Column.of(new int[size], 1, any -> Map.of("version", "v1"));
+    public Column<byte[]> labels() {
+      return Column.of(new int[size], any -> Labels.of(Map.of("version", "v1")).toBytes());
     }
 
     @Override
     public Column<String> regions() {
-      return Column.of(new int[size], 1, any -> "eu");
+      return Column.of(new int[size], any -> "eu");
     }
 
     @Override
     public Column<String> merchants() {
-      return Column.of(new int[size], 1, any -> "shop");
+      return Column.of(new int[size], any -> "shop");
     }
 
     @Override

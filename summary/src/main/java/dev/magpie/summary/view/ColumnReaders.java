@@ -1,5 +1,6 @@
 package dev.magpie.summary.view;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,21 +8,22 @@ import java.util.Map;
 /** Reads the columns that some views need, once for all of them. Not thread-safe. */
 final class ColumnReaders {
   private static final int ENTRY_BYTES = 48;
+  private static final int USUAL_LABELS = 8;
 
   /** The labels that the views name. */
   final List<String> keys;
 
-  final ColumnReader<Map<String, String>, Tuple> tuples;
+  final ColumnReader<byte[], Tuple> tuples;
 
   final ColumnReader<String, Value> merchants =
       new ColumnReader<>(Value[]::new, Value::of, Value::of, Value::heapBytes);
 
   /** For regions and units, which have no lists. */
   final ColumnReader<String, Value> names =
-      new ColumnReader<>(Value[]::new, this::share, this::share, shared -> 0);
+      new ColumnReader<>(Value[]::new, this::shareText, this::shareText, shared -> 0);
 
   // Texts that come again and again are the same objects, which compare at once.
-  private final Map<String, Value> shared = new HashMap<>();
+  private final Map<Value, Value> shared = new HashMap<>();
   private long sharedBytes;
 
   ColumnReaders(List<View> views) {
@@ -32,19 +34,25 @@ final class ColumnReaders {
             .filter(Selection::isLabel)
             .distinct()
             .toList();
+    Value[] named = keys.stream().map(Value::of).toArray(Value[]::new);
+    Value[] lastKeys = Arrays.copyOf(EventRun.ALL_ABSENT, USUAL_LABELS);
     tuples =
         new ColumnReader<>(
             Tuple[]::new,
-            texts -> new Tuple(texts, keepsAll, keys, this::share),
-            texts -> new Tuple(texts, keepsAll, keys, Value::of),
+            bytes -> new Tuple(bytes, keepsAll, named, lastKeys, this::share),
+            bytes -> new Tuple(bytes, keepsAll, named, lastKeys, value -> value),
             Tuple::heapBytes);
   }
 
-  private Value share(String text) {
-    Value value = shared.get(text);
+  private Value shareText(String text) {
+    return share(Value.of(text));
+  }
+
+  private Value share(Value given) {
+    Value value = shared.get(given);
     if (value == null) {
-      value = Value.of(text);
-      shared.put(text, value);
+      value = given.kept();
+      shared.put(value, value);
       sharedBytes += ENTRY_BYTES + value.heapBytes();
     }
     return value;

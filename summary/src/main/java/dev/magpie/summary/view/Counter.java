@@ -28,7 +28,11 @@ final class Counter extends RunningWeight {
   }
 
   private static final int OWN_BYTES = 136;
-  private static final int ROOM_BETWEEN_CUTS = 4;
+
+  // Times its limit. The first is larger, so that a table that is a little too wide is cut only at
+  // the end. The second is small, since most children of a flood are made only to be dropped.
+  private static final int ROOM_BEFORE_A_CUT = 4;
+  private static final int ROOM_BETWEEN_CUTS = 2;
 
   /** With more cells than children, most events of a flood never get a child. */
   private static final int FLOOR_CELLS_PER_CHILD = 8;
@@ -42,16 +46,16 @@ final class Counter extends RunningWeight {
   private static final Comparator<Counter> HEAVIEST_FIRST =
       Comparator.comparingLong((Counter one) -> -one.mostEvents())
           .thenComparingLong(one -> -one.events)
-          .thenComparing(one -> one.first)
-          .thenComparing(one -> one.second)
-          .thenComparing(one -> one.third);
+          .thenComparing(one -> one.first.text())
+          .thenComparing(one -> one.second.text())
+          .thenComparing(one -> one.third.text());
 
   private final byte level;
   private final long hash;
   // Its key, filled up with absent values.
-  private final String first;
-  private final String second;
-  private final String third;
+  private final Value first;
+  private final Value second;
+  private final Value third;
   private @Nullable RunningWeight missed;
   private boolean isDropped;
 
@@ -62,13 +66,15 @@ final class Counter extends RunningWeight {
   // At most half are taken.
   private @Nullable Counter[] places = NO_PLACES;
   private int size;
-  private @Nullable Floors floors;
+  // Most rows have one unit, which is so found without a look at the places.
+  private @Nullable Counter newest;
+  private @Nullable HashedFloors floors;
 
   static Counter root() {
-    return new Counter(Tally.ROOT, 0, Key.ABSENT, Key.ABSENT, Key.ABSENT);
+    return new Counter(Tally.ROOT, 0, Value.ABSENT, Value.ABSENT, Value.ABSENT);
   }
 
-  private Counter(int level, long hash, String first, String second, String third) {
+  private Counter(int level, long hash, Value first, Value second, Value third) {
     this.level = (byte) level;
     this.hash = hash;
     this.first = first;
@@ -83,8 +89,8 @@ final class Counter extends RunningWeight {
 
   /** The same where keys have one value. */
   @Nullable Counter childFor(Value key, boolean failed, long amount, Account account) {
-    Counter likely = places[placeOf(key.hash())];
-    return likely != null && likely.hash == key.hash() && likely.first.equals(key.text())
+    Counter likely = size == 1 ? newest : places[placeOf(key.hash)];
+    return likely != null && likely.hash == key.hash && likely.first.equals(key)
         ? likely
         : childFor(key, Value.ABSENT, Value.ABSENT, failed, amount, account);
   }
@@ -97,31 +103,34 @@ final class Counter extends RunningWeight {
     for (int at = placeOf(wanted); ; at = (at + 1) & (all.length - 1)) {
       Counter child = all[at];
       if (child == null) {
-        return admit(wanted, first, second, third, failed, amount, account);
+        return floors != null && floors.take(wanted, failed, amount)
+            ? null
+            : admit(wanted, first, second, third, failed, amount, account);
       }
       if (child.hash == wanted
-          && child.first.equals(first.text())
-          && child.second.equals(second.text())
-          && child.third.equals(third.text())) {
+          && child.first.equals(first)
+          && child.second.equals(second)
+          && child.third.equals(third)) {
         return child;
       }
     }
   }
 
   private int placeOf(long ofHash) {
-    return (int) ((ofHash * 0x9E3779B97F4A7C15L >>> Integer.SIZE) * places.length >>> Integer.SIZE);
+    long mixed = (ofHash * 0x9E3779B97F4A7C15L) >>> Integer.SIZE;
+    return (int) ((mixed * places.length) >>> Integer.SIZE);
   }
 
   private @Nullable Counter admit(
       long key, Value a, Value b, Value c, boolean failed, long amount, Account account) {
     int limit = limitAmong(account.view.rows());
-    if (size >= ROOM_BETWEEN_CUTS * limit) {
+    if (size >= (floors == null ? ROOM_BEFORE_A_CUT : ROOM_BETWEEN_CUTS) * limit) {
       cut(limit, account);
+      if (Objects.requireNonNull(floors).take(key, failed, amount)) {
+        return null;
+      }
     }
-    if (floors != null && floors.take(key, failed, amount)) {
-      return null;
-    }
-    Counter child = new Counter(level + 1, key, a.text(), b.text(), c.text());
+    Counter child = new Counter(level + 1, key, a.kept(), b.kept(), c.kept());
     child.missed = floors == null ? null : floors.boundOf(key);
     account.bytes += child.ownBytes();
     if (2 * (size + 1) > places.length) {
@@ -142,6 +151,7 @@ final class Counter extends RunningWeight {
   private void arrange(List<Counter> children, int placeCount, Account account) {
     account.bytes -= ownBytes();
     places = new Counter[placeCount];
+    newest = null;
     size = 0;
     children.forEach(this::put);
     account.bytes += ownBytes();
@@ -153,6 +163,7 @@ final class Counter extends RunningWeight {
       at = (at + 1) & (places.length - 1);
     }
     places[at] = child;
+    newest = child;
     size++;
   }
 
@@ -182,7 +193,7 @@ final class Counter extends RunningWeight {
 
   private void addEarlyCell(int cell, Account account) {
     if (events <= PACKED_CELLS) {
-      packedCells = packedCells << CELL_BITS | cell;
+      packedCells = (packedCells << CELL_BITS) | cell;
       return;
     }
     account.bytes -= ownBytes();
@@ -215,7 +226,7 @@ final class Counter extends RunningWeight {
     if (floors != null) {
       floors.shrinkTo(cellCount);
     } else if (size > limit) {
-      floors = new Floors(cellCount);
+      floors = new HashedFloors(cellCount);
     }
     account.bytes += ownBytes();
     if (size <= limit) {
@@ -263,6 +274,7 @@ final class Counter extends RunningWeight {
     }
     isDropped = true;
     places = NO_PLACES;
+    newest = null;
     cells = null;
     carries = null;
     floors = null;
@@ -275,7 +287,7 @@ final class Counter extends RunningWeight {
   /** Without its children. */
   private long ownBytes() {
     long bytes = OWN_BYTES + (places.length == 1 ? 0 : 16 + 4L * places.length);
-    bytes += Value.heapBytesOf(first) + Value.heapBytesOf(second) + Value.heapBytesOf(third);
+    bytes += first.heapBytes() + second.heapBytes() + third.heapBytes();
     bytes += (missed == null ? 0 : RunningWeight.BYTES) + (cells == null ? 0 : 24 + cells.length);
     return bytes
         + (carries == null ? 0 : carries.heapBytes())
@@ -301,7 +313,7 @@ final class Counter extends RunningWeight {
       if (tally == null) {
         return null;
       }
-      String[] texts = {child.first, child.second, child.third};
+      String[] texts = {child.first.text(), child.second.text(), child.third.text()};
       Key key = new Key(Arrays.copyOf(texts, level == Tally.TABLE ? room.view.width() : 1));
       room.bytes -= key.heapBytes();
       kept.put(key, tally);

@@ -1,7 +1,6 @@
 package dev.magpie.summary.view;
 
 import java.util.BitSet;
-import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +11,13 @@ import org.jspecify.annotations.Nullable;
 public interface EventColumns {
   /**
    * A number for each event, and what the numbers stand for. A number below {@code listed} is a
-   * rank in a list, and means the same in every batch with that {@code listId}. The {@code own}
-   * numbers from {@code firstOwn} on hold for this batch alone. Two may stand for equal values.
+   * rank in a list, and means the same in every batch with that {@code listId}. The others hold for
+   * this batch alone. Two may stand for equal values.
    */
-  record Column<T>(
-      int[] numbers, long listId, int listed, int firstOwn, int own, IntFunction<T> values) {
-    /** Without a list: the numbers lie below {@code count}. */
-    public static <T> Column<T> of(int[] numbers, int count, IntFunction<T> values) {
-      return new Column<>(numbers, 0, 0, 0, count, values);
+  record Column<T>(int[] numbers, long listId, int listed, IntFunction<T> values) {
+    /** Without a list. */
+    public static <T> Column<T> of(int[] numbers, IntFunction<T> values) {
+      return new Column<>(numbers, 0, 0, values);
     }
   }
 
@@ -35,8 +33,11 @@ public interface EventColumns {
   /** The events that count in another window. */
   BitSet leftOut();
 
-  /** Null if no event has a label. */
-  @Nullable Column<Map<String, String>> labels();
+  /**
+   * Null if no event has a label. A tuple is its number of labels, and then each key and value in
+   * UTF-8 behind its length, as a batch has them.
+   */
+  @Nullable Column<byte[]> labels();
 
   Column<String> regions();
 

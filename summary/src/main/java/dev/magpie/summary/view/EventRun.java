@@ -17,8 +17,7 @@ final class EventRun {
 
   static final Value[] ALL_ABSENT = filledWith(Value.ABSENT);
   static final @Nullable Value[] NO_UNITS = new Value[MAX_LENGTH];
-
-  private static final long[] NO_AMOUNTS = new long[MAX_LENGTH];
+  static final long[] NO_AMOUNTS = new long[MAX_LENGTH];
 
   final boolean[] failed;
 
@@ -26,11 +25,12 @@ final class EventRun {
   long[] amounts = NO_AMOUNTS;
 
   private final EventColumns batch;
-  private final @Nullable Column<Map<String, String>> labels;
+  private final @Nullable Column<byte[]> labels;
   private final ColumnReaders readers;
   private final int first;
   private final boolean[] leftOut;
   private final Map<String, Value[]> byKey = new HashMap<>();
+  private int @Nullable [] events;
   private int @Nullable [] cells;
   private @Nullable Tuple @Nullable [] tuples;
   private @Nullable Value @Nullable [] units;
@@ -64,9 +64,26 @@ final class EventRun {
     return leftOut.length;
   }
 
-  /** The other columns have nothing for these events. */
-  boolean[] leftOut() {
-    return leftOut;
+  /**
+   * Those that are not left out. The other columns have nothing for the rest. Once the units are
+   * read, the events with an amount come last, which spares the processor many wrong guesses.
+   */
+  int[] events() {
+    if (events == null) {
+      int[] all = new int[length() + 1];
+      int count = 0;
+      @Nullable Value[] known = units == null ? NO_UNITS : units;
+      for (int i = 0; i < length(); i++) {
+        all[count] = i;
+        count += known[i] == null && !leftOut[i] ? 1 : 0;
+      }
+      for (int i = 0; i < length(); i++) {
+        all[count] = i;
+        count += known[i] == null ? 0 : 1;
+      }
+      events = Arrays.copyOf(all, count);
+    }
+    return events;
   }
 
   boolean hasLabels() {
@@ -103,6 +120,7 @@ final class EventRun {
   /** Null for an event without an amount. */
   @Nullable Value[] units() {
     if (units == null) {
+      events = null;
       Column<String> column = batch.units();
       units = column == null ? NO_UNITS : readers.names.read(column, first, leftOut);
       amounts = column == null ? NO_AMOUNTS : new long[length()];

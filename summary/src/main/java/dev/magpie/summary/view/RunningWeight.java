@@ -5,12 +5,12 @@ class RunningWeight {
   static final int BYTES = 64;
 
   long events;
-  private long failed;
+  long failed;
   // The low parts stay below 2^63.
-  private long amountLow;
-  private long amountHigh;
-  private long failedLow;
-  private long failedHigh;
+  long amountLow;
+  long amountHigh;
+  long failedLow;
+  long failedHigh;
 
   /** An event without an amount has 0. */
   final void add(boolean hasFailed, long amount) {
@@ -41,24 +41,6 @@ class RunningWeight {
 
   final void clear() {
     events = failed = amountLow = amountHigh = failedLow = failedHigh = 0;
-  }
-
-  /** In each of the four numbers. */
-  final void raiseTo(RunningWeight other) {
-    events = Math.max(events, other.events);
-    failed = Math.max(failed, other.failed);
-    if (isBelow(amountHigh, amountLow, other.amountHigh, other.amountLow)) {
-      amountHigh = other.amountHigh;
-      amountLow = other.amountLow;
-    }
-    if (isBelow(failedHigh, failedLow, other.failedHigh, other.failedLow)) {
-      failedHigh = other.failedHigh;
-      failedLow = other.failedLow;
-    }
-  }
-
-  private static boolean isBelow(long high, long low, long otherHigh, long otherLow) {
-    return high < otherHigh || (high == otherHigh && low < otherLow);
   }
 
   final Weight toWeight() {

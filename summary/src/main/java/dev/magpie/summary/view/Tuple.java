@@ -1,14 +1,18 @@
 package dev.magpie.summary.view;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
+import dev.magpie.summary.wire.WireReader;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An event's labels, ready to be counted by. Not thread-safe. */
 final class Tuple {
   private static final @Nullable Counter[] UNKNOWN = {};
+
+  /** A label that has the name of a field cannot be asked for. */
+  private static final Value[] FIELDS = {
+    Value.of(Selection.REGION), Value.of(Selection.MERCHANT), Value.of(Selection.SOURCE)
+  };
 
   /** Keys and values in turn. It is empty unless the recorder has the built-in view. */
   final Value[] labels;
@@ -19,28 +23,50 @@ final class Tuple {
   private @Nullable Counter root;
   private @Nullable Counter[] rows = UNKNOWN;
 
-  /** A label that has the name of a field cannot be asked for. */
-  Tuple(
-      Map<String, String> texts,
-      boolean keepsAll,
-      List<String> keys,
-      Function<String, Value> valueOf) {
-    List<Value> all = new ArrayList<>(keepsAll ? 2 * texts.size() : 0);
-    if (keepsAll) {
-      texts.forEach(
-          (key, value) -> {
-            if (Selection.isLabel(key)) {
-              all.add(valueOf.apply(key));
-              all.add(valueOf.apply(value));
-            }
-          });
+  /**
+   * See {@link EventColumns#labels} for the bytes.
+   *
+   * @param lastKeys the keys of an earlier tuple by their places, which this one mostly has too
+   * @param kept may give an equal value
+   */
+  Tuple(byte[] bytes, boolean keepsAll, Value[] keys, Value[] lastKeys, UnaryOperator<Value> kept) {
+    WireReader in = new WireReader(bytes);
+    int count = (int) in.readVarint();
+    Value[] all = new Value[keepsAll ? 2 * count : 0];
+    int end = 0;
+    named = new Value[keys.length];
+    Arrays.fill(named, Value.ABSENT);
+    for (int label = 0; label < count; label++) {
+      int keyFrom = in.skipSized();
+      int keyTo = bytes.length - in.remaining();
+      int valueFrom = in.skipSized();
+      int place = label % lastKeys.length;
+      if (!lastKeys[place].is(bytes, keyFrom, keyTo)) {
+        lastKeys[place] = kept.apply(Value.of(bytes, keyFrom, keyTo)).kept();
+      }
+      Value key = lastKeys[place];
+      int index = indexOf(key, keys);
+      boolean isKept = keepsAll && indexOf(key, FIELDS) < 0;
+      if (isKept || index >= 0) {
+        Value value = kept.apply(Value.of(bytes, valueFrom, bytes.length - in.remaining()));
+        if (index >= 0) {
+          named[index] = value;
+        }
+        if (isKept) {
+          all[end++] = key;
+          all[end++] = value;
+        }
+      }
     }
-    labels = all.toArray(new Value[all.size()]);
-    named = new Value[keys.size()];
-    for (int i = 0; i < named.length; i++) {
-      String value = texts.get(keys.get(i));
-      named[i] = value == null ? Value.ABSENT : valueOf.apply(value);
+    labels = end == all.length ? all : Arrays.copyOf(all, end);
+  }
+
+  private static int indexOf(Value key, Value[] among) {
+    int index = among.length - 1;
+    while (index >= 0 && (among[index].hash != key.hash || !among[index].equals(key))) {
+      index--;
     }
+    return index;
   }
 
   /** Where the owner of this root keeps each label's row. It starts empty. */

@@ -1,43 +1,84 @@
 package dev.magpie.summary.view;
 
-import java.security.SecureRandom;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/**
- * A text that a recorder counts by.
- *
- * @param hash its low half depends on the text alone. Its high half is secret, and no output
- *     depends on it, so a sender cannot crowd a table
- */
-record Value(String text, long hash) {
-  private static final long SECRET = new SecureRandom().nextLong() | 1;
+import dev.magpie.summary.counter.KeyHashes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
+/** A text of up to 128 bytes that a recorder counts by, as a slice of UTF-8. Not thread-safe. */
+final class Value {
   /** With this hash, a key of one value has that value's. */
-  static final Value ABSENT = new Value(Key.ABSENT, 0);
+  static final Value ABSENT = new Value(new byte[0], 0, 0, 0, Key.ABSENT);
 
-  static Value of(String text) {
-    if (text.isEmpty()) {
-      return ABSENT;
-    }
-    int plain = 0;
-    long secret = SECRET;
-    for (int i = 0; i < text.length(); i++) {
-      char next = text.charAt(i);
-      plain = Integer.rotateLeft((plain ^ next) * 0x9E3779B1, 15);
-      secret = Long.rotateLeft((secret ^ next) * SECRET, 29);
-    }
-    return new Value(text, (secret * SECRET & -1L << Integer.SIZE) | Integer.toUnsignedLong(plain));
+  /** See {@link KeyHashes#of}. */
+  final long hash;
+
+  // A bit for each {@link Condition} that has judged it, and for each that it has passed.
+  int judged;
+  int passed;
+
+  private final byte[] bytes;
+  private final int from;
+  private final int to;
+  private @Nullable String text;
+
+  private Value(byte[] bytes, int from, int to, long hash, @Nullable String text) {
+    this.bytes = bytes;
+    this.from = from;
+    this.to = to;
+    this.hash = hash;
+    this.text = text;
   }
 
-  /** Of a row's three values. Carries go only upwards, so the low half stays plain. */
+  static Value of(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return bytes.length == 0
+        ? ABSENT
+        : new Value(bytes, 0, bytes.length, KeyHashes.of(bytes, 0, bytes.length), text);
+  }
+
+  /** The slice is not empty, and must not change. */
+  static Value of(byte[] bytes, int from, int to) {
+    return new Value(bytes, from, to, KeyHashes.of(bytes, from, to - from), null);
+  }
+
+  /** Of a row's three values. Carries go only upwards, so the low half stays public. */
   static long hashOf(Value first, Value second, Value third) {
     return first.hash + 0x85EBCA6BL * second.hash + 0xC2B2AE35L * third.hash;
   }
 
-  long heapBytes() {
-    return 24 + heapBytesOf(text);
+  /** The same text, without the rest of its array. */
+  Value kept() {
+    return to - from == bytes.length
+        ? this
+        : new Value(Arrays.copyOfRange(bytes, from, to), 0, to - from, hash, text);
   }
 
-  static long heapBytesOf(String text) {
-    return text.isEmpty() ? 0 : 48 + 2L * text.length();
+  String text() {
+    if (text == null) {
+      text = new String(bytes, from, to - from, UTF_8);
+    }
+    return text;
+  }
+
+  boolean is(byte[] other, int otherFrom, int otherTo) {
+    return to - from == otherTo - otherFrom
+        && Arrays.equals(bytes, from, to, other, otherFrom, otherTo);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other || (other instanceof Value it && is(it.bytes, it.from, it.to));
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) (hash >>> Integer.SIZE);
+  }
+
+  /** Once it is {@link #kept}, and with its text. */
+  long heapBytes() {
+    return from == to ? 0 : 112 + 3L * (to - from);
   }
 }

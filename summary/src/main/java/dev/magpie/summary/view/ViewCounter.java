@@ -1,19 +1,25 @@
 package dev.magpie.summary.view;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the events of one view. Not thread-safe. */
 final class ViewCounter {
-  private static final Value ONLY_TABLE = Value.of(Key.ONLY_TABLE.get(0));
-
   final View view;
   private final Counter root = Counter.root();
   private final Counter.Account account;
 
-  ViewCounter(View view) {
+  private final List<Condition> conditions = new ArrayList<>();
+
+  /** {@code numbers} gives one that no other condition of the recorder has. */
+  ViewCounter(View view, IntSupplier numbers) {
+    view.selection()
+        .where()
+        .forEach((key, values) -> conditions.add(new Condition(key, values, numbers.getAsInt())));
     this.view = view;
     this.account = new Counter.Account(view);
   }
@@ -35,11 +41,8 @@ final class ViewCounter {
     @Nullable Value[] units = run.units();
     boolean[] failed = run.failed;
     long[] amounts = run.amounts;
-    for (int i = 0; i < tuples.length; i++) {
-      Tuple tuple = tuples[i];
-      if (tuple == null) {
-        continue;
-      }
+    for (int i : run.events()) {
+      Tuple tuple = requireNonNull(tuples[i]);
       @Nullable Counter[] rows = tuple.rowsIn(root);
       for (int at = 0; at < rows.length; at++) {
         Counter row = rows[at];
@@ -60,40 +63,30 @@ final class ViewCounter {
   }
 
   private void addByKeys(EventRun run) {
-    boolean[] skipped = skippedIn(run);
+    boolean isObjective = view.isObjective();
+    @Nullable Value[] units = isObjective ? EventRun.NO_UNITS : run.units();
+    long[] amounts = isObjective ? EventRun.NO_AMOUNTS : run.amounts;
+    int[] events = run.events();
+    for (Condition condition : conditions) {
+      events = condition.filter(events, run);
+    }
+    if (events.length == 0) {
+      return;
+    }
     List<String> by = view.selection().by();
     Value[] first = by.isEmpty() ? EventRun.ALL_ABSENT : run.valuesOf(by.get(0));
     Value[] second = by.size() < 2 ? EventRun.ALL_ABSENT : run.valuesOf(by.get(1));
     Value[] third = by.size() < 3 ? EventRun.ALL_ABSENT : run.valuesOf(by.get(2));
-    boolean isObjective = view.isObjective();
     int[] cells = isObjective ? run.outcomesUnder(view.underUs()) : run.cells();
-    @Nullable Value[] units = isObjective ? EventRun.NO_UNITS : run.units();
-    Counter table = null;
-    for (int i = 0; i < run.length(); i++) {
-      if (skipped[i]) {
-        continue;
-      }
-      boolean failed = run.failed[i];
-      long amount = isObjective ? 0 : run.amounts[i];
-      table = table == null ? root.childFor(ONLY_TABLE, failed, amount, account) : table;
-      Counter row = table.childFor(first[i], second[i], third[i], failed, amount, account);
+    boolean[] failed = run.failed;
+    // The only table has no name, and its root is never cut.
+    Counter table = requireNonNull(root.childFor(Value.ABSENT, false, 0, account));
+    for (int i : events) {
+      Counter row = table.childFor(first[i], second[i], third[i], failed[i], amounts[i], account);
       if (row != null) {
-        addTo(row, cells[i], failed, amount, units[i]);
+        addTo(row, cells[i], failed[i], amounts[i], units[i]);
       }
     }
-  }
-
-  private boolean[] skippedIn(EventRun run) {
-    Map<String, Set<String>> where = view.selection().where();
-    boolean[] skipped = where.isEmpty() ? run.leftOut() : run.leftOut().clone();
-    where.forEach(
-        (key, admitted) -> {
-          Value[] values = run.valuesOf(key);
-          for (int i = 0; i < run.length(); i++) {
-            skipped[i] = skipped[i] || !admitted.contains(values[i].text());
-          }
-        });
-    return skipped;
   }
 
   private void addTo(Counter row, int cell, boolean failed, long amount, @Nullable Value unit) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Records some views of one window's events, in bounded memory and at a bounded cost for each
@@ -38,7 +39,8 @@ public final class ViewRecorder {
    */
   public ViewRecorder(Collection<View> views, long roomBytes) {
     List<View> distinct = views.stream().distinct().toList();
-    distinct.forEach(view -> counters.add(new ViewCounter(view)));
+    AtomicInteger conditions = new AtomicInteger();
+    distinct.forEach(view -> counters.add(new ViewCounter(view, conditions::getAndIncrement)));
     this.readers = new ColumnReaders(distinct);
     this.roomBytes = roomBytes;
   }

@@ -3,6 +3,7 @@
  *
  * <p>A {@link View} says what to keep. A {@link ViewRecorder} takes one window's {@link
  * EventColumns} and gives {@link ViewSummaries}, which merge across shards and windows, and answer
- * with a {@link Breakdown}. The bounds come from {@link Tally} and {@link Counter}, and are proved in proofs-views.md.
+ * with a {@link Breakdown}. The bounds come from {@link Tally} and {@link Counter}, and are proved
+ * in proofs-views.md.
  */
 package dev.magpie.summary.view;

@@ -121,6 +121,13 @@ public final class WireReader {
     return readBytes(readCount("a length", 1));
   }
 
+  /** Passes over what {@link #readSized} would give, and returns where that begins in the array. */
+  public int skipSized() {
+    int length = readCount("a length", 1);
+    position += length;
+    return position - length;
+  }
+
   public String readString() {
     byte[] text = readBytes(readCount("a name's length", 1));
     try {

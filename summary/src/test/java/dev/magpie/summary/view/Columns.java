@@ -1,11 +1,13 @@
 package dev.magpie.summary.view;
 
 import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +54,20 @@ record Columns(List<Request> events, BitSet leftOut, Lists lists) implements Eve
   }
 
   @Override
-  public @Nullable Column<Map<String, String>> labels() {
-    return events.stream().allMatch(event -> event.labels().isEmpty())
-        ? null
-        : code(Request::labels, lists.id, lists.tuples);
+  public @Nullable Column<byte[]> labels() {
+    if (events.stream().allMatch(event -> event.labels().isEmpty())) {
+      return null;
+    }
+    Column<Map<String, String>> maps = code(Request::labels, lists.id, lists.tuples);
+    return new Column<>(
+        maps.numbers(), lists.id, maps.listed(), number -> bytesOf(maps.values().apply(number)));
+  }
+
+  private static byte[] bytesOf(Map<String, String> labels) {
+    WireWriter out = new WireWriter();
+    out.writeVarint(labels.size());
+    new TreeMap<>(labels).forEach((key, value) -> List.of(key, value).forEach(out::writeString));
+    return out.toByteArray();
   }
 
   @Override
@@ -96,8 +108,6 @@ record Columns(List<Request> events, BitSet leftOut, Lists lists) implements Eve
         numbers,
         listId,
         listed.size(),
-        OWN,
-        own.size(),
         number -> number < OWN ? listed.get(number) : own.get(number - OWN));
   }
 }

@@ -10,7 +10,6 @@ import dev.magpie.server.group.entry.LoggedBatch;
 import dev.magpie.summary.view.EventColumns;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A batch as views read it. It is valid for as long as the decoder holds its events. */
@@ -42,7 +41,7 @@ public record BatchColumns(LoggedBatch logged, DecodedEvents events, BitSet left
   }
 
   @Override
-  public @Nullable Column<Map<String, String>> labels() {
+  public @Nullable Column<byte[]> labels() {
     if (!events.coded().hasLabels()) {
       return null;
     }
@@ -52,14 +51,12 @@ public record BatchColumns(LoggedBatch logged, DecodedEvents events, BitSet left
         events.tuples(),
         logged.list().id(),
         listed.size(),
-        OWN,
-        own.size(),
-        tuple -> (tuple < OWN ? listed.get(tuple) : own.get(tuple - OWN)).asMap());
+        tuple -> (tuple < OWN ? listed.get(tuple) : own.get(tuple - OWN)).toBytes());
   }
 
   @Override
   public Column<String> regions() {
-    return Column.of(events.regions(), logged.regions().size(), logged.regions()::get);
+    return Column.of(events.regions(), logged.regions()::get);
   }
 
   @Override
@@ -69,15 +66,13 @@ public record BatchColumns(LoggedBatch logged, DecodedEvents events, BitSet left
         events.merchants(),
         list.id(),
         list.merchantCount(),
-        OWN,
-        events.ownCount(),
         merchant -> logged.nameOf(merchant, events));
   }
 
   @Override
   public @Nullable Column<String> units() {
     List<String> names = events.unitNames();
-    return events.coded().hasAmounts() ? Column.of(events.units(), names.size(), names::get) : null;
+    return events.coded().hasAmounts() ? Column.of(events.units(), names::get) : null;
   }
 
   @Override

@@ -14,7 +14,6 @@ import dev.magpie.summary.view.SummaryWithViews;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,8 @@ public final class ViewArchive {
   final ViewProgress progress;
   private final RestoredPast past;
   private final BiFunction<Long, Long, WindowRuns> spans;
-  private final Map<ViewLane, Throttle> readers = new EnumMap<>(ViewLane.class);
+  private final Throttle promptReaders;
+  private final Throttle declaredReaders;
   private volatile Executor declaredThreads;
 
   ViewArchive(
@@ -50,9 +50,8 @@ public final class ViewArchive {
     this.spans = spans;
     this.progress = new ViewProgress(context, archive.loop());
     this.declaredThreads = archive.loop();
-    for (ViewLane lane : ViewLane.values()) {
-      readers.put(lane, new Throttle(2, Rollups.MAX_WAITING, Rollups.BUSY, archive.loop()));
-    }
+    this.promptReaders = new Throttle(2, Rollups.MAX_WAITING, Rollups.BUSY, archive.loop());
+    this.declaredReaders = new Throttle(2, Rollups.MAX_WAITING, Rollups.BUSY, archive.loop());
   }
 
   /** Takes the long merges of declared views off the loop, which objectives need. */
@@ -117,15 +116,14 @@ public final class ViewArchive {
       WindowRuns span, Stored stored, ViewLane lane, UnaryOperator<ViewSummaries> wanted) {
     Shelved declared = lane == ViewLane.DECLARED ? stored.declared() : null;
     List<FixedRange> later = declared == null ? List.of() : partsOf(span, declared);
-    return readers
-        .get(lane)
+    return (lane == ViewLane.PROMPT ? promptReaders : declaredReaders)
         .run(
             () ->
                 Retry.refusing(
                     foldPrompt(span, stored.prompt(), wanted)
                         .thenCompose(
                             first ->
-                                later.isEmpty()
+                                declared == null || later.isEmpty()
                                     ? completedFuture(first)
                                     : logsOf(lane, declared, wanted).fold(List.of(first), later))));
   }

@@ -1,6 +1,7 @@
 package dev.magpie.server.result.baseline;
 
 import dev.magpie.protocol.Change;
+import dev.magpie.protocol.Labels;
 import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.view.EventColumns;
 import dev.magpie.summary.view.View;
@@ -135,23 +136,24 @@ final class LabelledTraffic {
     }
 
     @Override
-    public Column<Map<String, String>> labels() {
-      return Column.of(IntStream.range(0, size()).toArray(), size(), i -> payments.get(i).labels);
+    public Column<byte[]> labels() {
+      return Column.of(
+          IntStream.range(0, size()).toArray(), i -> Labels.of(payments.get(i).labels).toBytes());
     }
 
     @Override
     public Column<String> regions() {
-      return Column.of(new int[size()], 1, i -> "eu");
+      return Column.of(new int[size()], i -> "eu");
     }
 
     @Override
     public Column<String> merchants() {
-      return Column.of(new int[size()], 1, i -> "m");
+      return Column.of(new int[size()], i -> "m");
     }
 
     @Override
     public Column<String> units() {
-      return Column.of(new int[size()], 1, i -> "USD");
+      return Column.of(new int[size()], i -> "USD");
     }
 
     @Override
