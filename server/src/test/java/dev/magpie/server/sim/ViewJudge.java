@@ -102,12 +102,12 @@ final class ViewJudge {
     }
     scheduler.after(3000, () -> define(definition, done));
     world.calls.askAny(
-        core -> core.views().catalog().put(definition.from(core.context().currentWindow())),
+        core -> core.views().define(definition),
         all -> {
           done[0] = true;
           for (ViewCatalog.Defined one : all) {
             if (one.definition().name().equals(definition.name())) {
-              long from = Math.max(one.definition().fromWindow(), model.latest() + 1);
+              long from = one.definition().fromWindow();
               one.views().forEach(view -> asked.add(new Asked(view, view.selection(), from)));
             }
           }

@@ -109,6 +109,22 @@ class ViewLagScenariosTest {
   }
 
   @Test
+  void anObjectiveThatIsWrittenSlowlyHasTheWindowThatItNamesFirst() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
+    ViewJudge judge = new ViewJudge(world);
+    world.sources.forEach(Source::sendLabels);
+    world.scheduler.runFor(5000);
+    long asked = publisher(world).context().currentWindow();
+
+    world.metadata.flaky.lastFor(8000);
+    judge.defineViews();
+    world.scheduler.runFor(10_000);
+
+    assertThat(judge.asked(View::isObjective)).isNotEmpty().allMatch(one -> one.from() > asked);
+    judge.demandAll();
+  }
+
+  @Test
   void manyWideViewsOnASmallHeapCostNoViewAWindow() {
     Seeds.silenceNodes();
     Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.keepingEvents(1, 10_000));

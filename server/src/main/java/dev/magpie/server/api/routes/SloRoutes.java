@@ -42,11 +42,10 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
   }
 
   private CompletableFuture<Response> set(Request request, String name) {
-    long now = backend.layout().windowOf(backend.timeMs());
     return listed(
         CompletableFuture.supplyAsync(
-                () -> Slo.parse(request.content()).toDefinition(name, now), workers)
-            .thenCompose(backend.views().catalog()::put));
+                () -> Slo.parse(request.content()).toDefinition(name, 0), workers)
+            .thenCompose(backend.views()::define));
   }
 
   private static CompletableFuture<Response> listed(CompletableFuture<List<Defined>> defined) {

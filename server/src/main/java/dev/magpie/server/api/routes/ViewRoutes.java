@@ -38,8 +38,10 @@ record ViewRoutes(Backend backend, Executor workers) {
       throw Refusal.invalid("name", "must be the one in the path");
     }
     long now = backend.layout().windowOf(backend.timeMs());
-    long from = wanted.fromWindow() > 0 ? Math.min(now, wanted.fromWindow()) : now;
-    return all(backend.views().catalog().put(wanted.from(from)));
+    return all(
+        wanted.fromWindow() > 0
+            ? backend.views().catalog().put(wanted.from(Math.min(now, wanted.fromWindow())))
+            : backend.views().define(wanted));
   }
 
   private CompletableFuture<Response> all(CompletableFuture<List<Defined>> defined) {

@@ -12,8 +12,9 @@ import java.util.Optional;
  * The {@link ViewCatalog}'s record at the voters, as a copy that may be changed.
  *
  * @param former the newest last
+ * @param unsettled new definitions whose first window may have been folded without them
  */
-record StoredDefinitions(List<ViewDefinition> views, List<Former> former) {
+record StoredDefinitions(List<ViewDefinition> views, List<Former> former, List<Former> unsettled) {
   /** Of 140 bytes at most, so that the record stays within the voters' limit. */
   private static final int MAX_FORMER = 700;
 
@@ -31,10 +32,12 @@ record StoredDefinitions(List<ViewDefinition> views, List<Former> former) {
   StoredDefinitions {
     views = new ArrayList<>(views);
     former = new ArrayList<>(Objects.requireNonNullElse(former, List.of()));
+    unsettled = new ArrayList<>(Objects.requireNonNullElse(unsettled, List.of()));
   }
 
   static StoredDefinitions in(Documents.Document document) {
-    return document.parse(StoredDefinitions.class, new StoredDefinitions(List.of(), List.of()));
+    return document.parse(
+        StoredDefinitions.class, new StoredDefinitions(List.of(), List.of(), List.of()));
   }
 
   /** Empty if it has none of that name. */
@@ -42,19 +45,45 @@ record StoredDefinitions(List<ViewDefinition> views, List<Former> former) {
     Optional<ViewDefinition> found =
         views.stream().filter(one -> one.hasName(name, isObjective)).findAny();
     found.ifPresent(views::remove);
-    found.filter(any -> isObjective).map(Former::of).ifPresent(former::add);
+    found.map(Former::of).filter(it -> !unsettled.remove(it) && isObjective).ifPresent(former::add);
     former.subList(0, Math.max(0, former.size() - MAX_FORMER)).clear();
     return found;
   }
 
-  /** It keeps the first window of whatever has counted the same events under its name. */
-  void put(ViewDefinition wanted) {
+  /**
+   * It keeps the first window of whatever has counted the same events under its name.
+   *
+   * @return false if it keeps one that was confirmed
+   */
+  boolean put(ViewDefinition wanted) {
     Former counted = Former.of(wanted);
-    List<Former> same = new ArrayList<>(List.of(counted));
+    List<Former> unconfirmed = List.copyOf(unsettled);
+    List<Former> same = new ArrayList<>();
     remove(wanted.name(), wanted.objective() != null).map(Former::of).ifPresent(same::add);
     same.addAll(former);
-    same.removeIf(one -> !one.countsTheSameAs(counted));
+    same.removeIf(one -> !one.countsTheSameAs(counted) || unconfirmed.contains(one));
     former.removeAll(same);
-    views.add(wanted.from(same.stream().mapToLong(Former::fromWindow).min().orElseThrow()));
+    views.add(
+        wanted.from(
+            same.stream().mapToLong(Former::fromWindow).reduce(wanted.fromWindow(), Math::min)));
+    return same.isEmpty();
+  }
+
+  /** The same, but a first window of its own holds only once it is {@linkplain #settle settled}. */
+  void propose(ViewDefinition wanted) {
+    if (put(wanted)) {
+      unsettled.add(Former.of(wanted));
+    }
+  }
+
+  /** No window from this one on had a result when the proposal was confirmed. */
+  void settle(ViewDefinition proposed, long window) {
+    if (unsettled.removeIf(Former.of(proposed)::countsTheSameAs)) {
+      views.replaceAll(
+          one ->
+              one.hasName(proposed.name(), proposed.objective() != null)
+                  ? one.from(Math.max(window, one.fromWindow()))
+                  : one);
+    }
   }
 }

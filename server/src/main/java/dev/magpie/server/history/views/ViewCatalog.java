@@ -14,6 +14,7 @@ import dev.magpie.summary.view.View;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The views and objectives that users have defined, in one record at the voters. Thread-safe. */
@@ -133,6 +134,18 @@ public final class ViewCatalog {
     // A bad definition is refused here, and not on the loop.
     Defined.of(wanted);
     return change(all -> all.put(wanted));
+  }
+
+  /**
+   * Like {@link #put}, from the first window that is sure to be folded with it. That is known only
+   * once the definition is written, so a second write states it.
+   *
+   * @param current gives a window that has no result yet
+   */
+  CompletableFuture<List<Defined>> putFromNow(ViewDefinition wanted, LongSupplier current) {
+    Defined.of(wanted);
+    return change(all -> all.propose(wanted.from(current.getAsLong())))
+        .thenCompose(written -> change(all -> all.settle(wanted, current.getAsLong())));
   }
 
   /** What is stored of it stays, and is found again if the same is defined later. */

@@ -1,6 +1,7 @@
 package dev.magpie.server.history.views;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loans;
@@ -11,6 +12,7 @@ import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.rollup.ViewArchive;
 import dev.magpie.server.history.rollup.ViewArchivist;
 import dev.magpie.server.history.rollup.ViewLane;
+import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.server.result.baseline.LabelBaseline;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.view.View;
@@ -74,6 +76,11 @@ public final class Views {
     return catalog;
   }
 
+  /** See {@link ViewCatalog#putFromNow}. */
+  public CompletableFuture<List<Defined>> define(ViewDefinition wanted) {
+    return catalog.putFromNow(wanted, () -> Math.max(context.currentWindow(), feed.latest() + 1));
+  }
+
   /** See {@link ViewArchive#summaryOf}. */
   public CompletableFuture<ViewSummaries> summaryOf(long from, long to, List<View> views) {
     return archive.summaryOf(from, to, views);
@@ -95,13 +102,13 @@ public final class Views {
 
   private final class Folding implements ViewArchivist.Source {
     private final OwnerTerm term;
-    private final LabelFindings findings;
+    private final LaneJoin findings;
 
     Folding(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
       Executor inTurn = MoreExecutors.newSequentialExecutor(context.compute());
       this.term = term;
       this.findings =
-          new LabelFindings(
+          new LaneJoin(
               context.layout().windowMs(),
               (window, views) ->
                   labels.thenAccept(usual -> inTurn.execute(() -> judge(usual, window, views))));

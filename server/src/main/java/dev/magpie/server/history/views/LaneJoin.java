@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
  * Brings a window's two lanes together, to be judged once and in order. If the declared lane is
  * behind, the labels are judged without it. Not thread-safe.
  */
-final class LabelFindings {
+final class LaneJoin {
   private static final long WAIT_MS = 10_000;
   private static final int MOST_WAITING = 8;
 
@@ -20,7 +20,7 @@ final class LabelFindings {
   private final NavigableMap<Long, ViewSummaries> waiting = new TreeMap<>();
   private long newest = Long.MIN_VALUE;
 
-  LabelFindings(long windowMs, BiConsumer<Long, ViewSummaries> judge) {
+  LaneJoin(long windowMs, BiConsumer<Long, ViewSummaries> judge) {
     this.windowsToWait = Math.max(1, Math.min(MOST_WAITING, WAIT_MS / windowMs));
     this.judge = judge;
   }
