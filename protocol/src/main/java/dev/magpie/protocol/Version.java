@@ -40,6 +40,9 @@ public final class Version {
   /** A group remembers the sessions that may have a spool for longer. */
   public static final int SPOOLS_SINCE = 11;
 
+  /** A group's checkpoint has the names of such sessions for a day after they are forgotten. */
+  public static final int SPOOL_NAMES_SINCE = 12;
+
   /** A group remembers the processes that nest server spans without flags. */
   public static final int NESTING_SINCE = 12;
 

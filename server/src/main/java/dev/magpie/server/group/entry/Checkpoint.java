@@ -45,8 +45,10 @@ public final class Checkpoint {
     HELD_SPAN,
     RETIRED_NAMES,
     SENDER,
-    /** Since format 12. */
-    NESTING_PROCESS
+    // Since format 12.
+    NESTING_PROCESS,
+    FORGOTTEN_SPOOLS,
+    SPOOL_NAMES
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

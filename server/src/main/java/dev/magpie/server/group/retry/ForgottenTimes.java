@@ -53,6 +53,15 @@ public final class ForgottenTimes {
     }
   }
 
+  /** For batches of any source. */
+  void raiseAll(long boundMs) {
+    sharedMs = Math.max(sharedMs, boundMs);
+  }
+
+  long highestBound() {
+    return bySource.values().stream().reduce(sharedMs, Math::max);
+  }
+
   public boolean isEmpty() {
     return bySource.isEmpty() && sharedMs == 0;
   }

@@ -10,6 +10,7 @@ import dev.magpie.protocol.ByteSource;
 import dev.magpie.server.group.entry.Checkpoint;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * A hash of the name of each session that was retired to make room, for as long as its batches are
@@ -17,7 +18,6 @@ import java.util.List;
  * room. Not thread-safe.
  */
 final class RetiredNames {
-  private static final long RUN_MS = 5 * 60_000;
   private static final int RUN_NAMES = 1024;
 
   // Both include the copy in a checkpoint.
@@ -33,7 +33,13 @@ final class RetiredNames {
   }
 
   private final ListMultimap<Long, Run> bySource = ArrayListMultimap.create();
+  private final long runMs;
   private long bytes;
+
+  /** The names of about so long a time are kept and dropped together. */
+  RetiredNames(long runMs) {
+    this.runMs = runMs;
+  }
 
   long bytes() {
     return bytes;
@@ -52,6 +58,11 @@ final class RetiredNames {
     return belowMs;
   }
 
+  /** The batches of all these sessions were made before this. */
+  long allBelowMs() {
+    return bySource.values().stream().mapToLong(run -> run.newestMs + 1).max().orElse(0);
+  }
+
   /** All sources get an eighth of the budget, and each three times what it leaves of that. */
   boolean tryAdd(String sourceName, String session, long newestMs, long budgetBytes) {
     long source = ForgottenTimes.hashOf(sourceName);
@@ -63,7 +74,7 @@ final class RetiredNames {
     Run last = Iterables.getLast(runs, null);
     if (last == null
         || last.names.length >= RUN_NAMES
-        || last.newestMs / RUN_MS < newestMs / RUN_MS) {
+        || last.newestMs / runMs < newestMs / runMs) {
       add(new Run(source, newestMs, name));
     } else {
       bytes -= runs.remove(runs.size() - 1).bytes();
@@ -77,21 +88,21 @@ final class RetiredNames {
     bytes += run.bytes();
   }
 
-  /** Those whose batches were all made before this time leave only a bound. */
-  void expire(long horizonMs, Tombstones tombstones) {
+  /** Those whose batches were all made before this time leave only their source and time. */
+  void expire(long horizonMs, BiConsumer<Long, Long> forget) {
     for (Iterator<Run> runs = bySource.values().iterator(); runs.hasNext(); ) {
       Run run = runs.next();
       if (run.newestMs < horizonMs) {
-        tombstones.forget(run.source, run.newestMs);
+        forget.accept(run.source, run.newestMs);
         bytes -= run.bytes();
         runs.remove();
       }
     }
   }
 
-  void writeTo(Checkpoint checkpoint) {
+  void writeTo(Checkpoint checkpoint, Checkpoint.Item item) {
     for (Run run : bySource.values()) {
-      ByteSink out = checkpoint.begin(Checkpoint.Item.RETIRED_NAMES);
+      ByteSink out = checkpoint.begin(item);
       out.signed(run.source).unsigned(run.newestMs).unsigned(run.names.length);
       for (int name : run.names) {
         out.fixed(name);

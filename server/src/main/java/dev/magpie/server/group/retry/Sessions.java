@@ -73,7 +73,8 @@ public final class Sessions<S extends Session> {
   private final LastingSessions lasting;
   private final HistoryBudget histories;
   private final Departed departed;
-  private final RetiredNames retired = new RetiredNames();
+  private final RetiredNames retired = new RetiredNames(IDLE_MS / 3);
+  private final ForgottenSpools spools;
   private final Tombstones tombstones;
   private long budgetBytes;
   private long spooledSeals;
@@ -99,6 +100,7 @@ public final class Sessions<S extends Session> {
     lasting = new LastingSessions(sessions.values(), accounts);
     histories = new HistoryBudget(sessions.values(), accounts, assignments, freeBytes);
     tombstones = new Tombstones(budgetBytes);
+    spools = new ForgottenSpools(budgetBytes);
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
     departed = new Departed(sessions, shrinkAfterSeals);
     long shrunkMs = Math.min(settings.retentionMs(), MAX_SHRUNK_MS);
@@ -113,6 +115,13 @@ public final class Sessions<S extends Session> {
   /** For a log of format 11 or later, all of whose readers wait as long for a spool. */
   public void awaitSpools() {
     spooledSeals = SPOOLED_MS / layout.windowMs();
+  }
+
+  /** For a log of format 12 or later, whose checkpoints may have {@link ForgottenSpools}. */
+  public void keepSpoolsNames() {
+    if (!spools.isKept()) {
+      spools.begin(Math.max(tombstones.allBelowMs(), retired.allBelowMs()));
+    }
   }
 
   public long budgetBytes() {
@@ -167,8 +176,10 @@ public final class Sessions<S extends Session> {
     return session == null ? tombstones.floorOf(source, name) : session.highest() + 1;
   }
 
+  /** Either proof is enough. */
   private long forgottenBelowMs(BatchId id) {
-    return Math.max(tombstones.forgottenBelowMs(id.source()), retired.forgottenBelowMs(id));
+    long belowMs = Math.max(tombstones.forgottenBelowMs(id.source()), retired.forgottenBelowMs(id));
+    return Math.min(belowMs, spools.forgottenBelowMs(id));
   }
 
   /**
@@ -296,6 +307,7 @@ public final class Sessions<S extends Session> {
   }
 
   private void release(Key key, S session) {
+    spools.add(key.source, key.session, session.newestMs(), budgetBytes);
     histories.keepLatest(session, 0);
     accounts.chargeSession(session.source, key.session, -1);
     tracker.count(session, -1);
@@ -370,7 +382,8 @@ public final class Sessions<S extends Session> {
   public void age(long oldestOpen) {
     lasting.noteSeal();
     departed.noteSeal();
-    retired.expire(horizonMs(oldestOpen), tombstones);
+    retired.expire(horizonMs(oldestOpen), tombstones::forget);
+    spools.expire(layout.startOf(oldestOpen) - SPOOLED_MS);
     for (Iterator<Map.Entry<Key, S>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, S> named = all.next();
       Key key = named.getKey();
@@ -407,7 +420,8 @@ public final class Sessions<S extends Session> {
   public void writeCommonItemsTo(Checkpoint checkpoint) {
     assignments.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
-    retired.writeTo(checkpoint);
+    retired.writeTo(checkpoint, Checkpoint.Item.RETIRED_NAMES);
+    spools.writeTo(checkpoint);
   }
 
   public void writeSessionsTo(Checkpoint checkpoint) {
@@ -427,6 +441,8 @@ public final class Sessions<S extends Session> {
       case ASSIGNMENT -> assignments.load(in);
       case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
       case RETIRED_NAMES -> retired.load(in);
+      case FORGOTTEN_SPOOLS -> spools.loadTimes(in);
+      case SPOOL_NAMES -> spools.loadNames(in);
       case TOMBSTONE -> tombstones.load(in);
       case ACCOUNT -> accounts.accountOf(in.text()).depth = (int) in.unsigned();
       case SESSION -> {
@@ -447,7 +463,8 @@ public final class Sessions<S extends Session> {
         + histories.bytes()
         + assignments.bytes()
         + tombstones.bytes()
-        + retired.bytes();
+        + retired.bytes()
+        + spools.bytes();
   }
 
   private void remember(String name, S session) {

@@ -49,6 +49,13 @@ final class Tombstones {
     return forgotten.boundOf(source);
   }
 
+  /** The batches of all expired sessions were made before this. */
+  long allBelowMs() {
+    return latest.values().stream()
+        .map(one -> one.newestMs + 1)
+        .reduce(forgotten.highestBound(), Math::max);
+  }
+
   /** The sequences below this one may have been used by an expired session of this name. */
   long floorOf(String source, String session) {
     Tombstone tombstone = latest.isEmpty() ? null : latest.get(hashOf(source, session));

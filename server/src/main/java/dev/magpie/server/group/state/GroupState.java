@@ -524,6 +524,9 @@ public final class GroupState {
     if (format >= Version.SPOOLS_SINCE) {
       sessions().awaitSpools();
     }
+    if (format >= Version.SPOOL_NAMES_SINCE) {
+      sessions().keepSpoolsNames();
+    }
     saved.age(oldestOpen, sealedMs > dueMs + LATE_SEAL_MS);
   }
 

@@ -147,7 +147,14 @@ public final class SavedBatches {
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
       Checkpoint.Item item = Checkpoint.nextIn(in);
       switch (item) {
-        case ASSIGNMENT, FORGOTTEN_SESSIONS, RETIRED_NAMES, TOMBSTONE, ACCOUNT, SESSION ->
+        case ASSIGNMENT,
+            FORGOTTEN_SESSIONS,
+            RETIRED_NAMES,
+            FORGOTTEN_SPOOLS,
+            SPOOL_NAMES,
+            TOMBSTONE,
+            ACCOUNT,
+            SESSION ->
             sessions.load(item, in);
         case UNTRACKED, SENDER, FORMAT_10_SENDER, STRANDED -> senders.load(item, in);
         case LOSS -> sessions.noteLoss(in.unsigned());

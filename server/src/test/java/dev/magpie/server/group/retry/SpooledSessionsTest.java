@@ -12,6 +12,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.group.state.SavedBatches;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class SpooledSessionsTest {
   private SavedBatches memory = new SavedBatches(SETTINGS, budgetBytes);
   private long window = 1000;
   private boolean finalized = true;
+  private boolean keepsNames = true;
 
   @Test
   void theBatchesInFlightAtTheCutAreToldApartADayLater() {
@@ -46,6 +48,66 @@ class SpooledSessionsTest {
     pass(62);
     assertTooOld(saved);
     assertThat(memory.sessions().size()).isZero();
+  }
+
+  @Test
+  void aFirstBatchThatNeverArrivedHasItsDayWhateverOtherSessionsDo() {
+    pass(1);
+    Batch lost = batch("api", SPOOLING, 0);
+    pass(1);
+    Batch forgotten = forgetASessionThatHasLeft();
+
+    for (int hour = 0; hour < 22; hour++) {
+      pass(60);
+      reload();
+      assertTooOld(forgotten);
+    }
+
+    assertThat(assignmentOf(lost)).isNull();
+    pass(DAY);
+    assertTooOld(forgotten);
+    assertTooOld(lost);
+  }
+
+  @Test
+  void aSessionThatWasForgottenBeforeNamesWereKeptStaysRefused() {
+    keepsNames = false;
+    Batch forgotten = forgetASessionThatHasLeft();
+
+    keepsNames = true;
+    pass(1);
+    reload();
+
+    assertTooOld(forgotten);
+  }
+
+  @Test
+  void aSourceWithMoreNamesThanFitHasNoRetryCountedAndHarmsNoOther() {
+    pass(1);
+    Batch lost = batch("api", SPOOLING, 0);
+    List<Batch> saved = new ArrayList<>();
+    for (int i = 0; i < 10_000; i++) {
+      saved.add(save(batch("busy", BatchId.SPOOLING + i, 0).withWatermark(Long.MAX_VALUE)));
+      pass(i % 200 == 0 ? 20 : 0);
+      assertThat(memory.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+    }
+
+    pass(80);
+
+    saved.forEach(this::assertTooOld);
+    assertThat(assignmentOf(lost)).isNull();
+  }
+
+  /** More sessions expire after it than leave a tombstone. */
+  private Batch forgetASessionThatHasLeft() {
+    Batch left = save(batch("api", BatchId.SPOOLING + "left", 0).withWatermark(Long.MAX_VALUE));
+    pass(2);
+    for (int i = 0; i < 500; i++) {
+      save(batch("web-" + i % 50, BatchId.SPOOLING + i, 0).withWatermark(Long.MAX_VALUE));
+    }
+    pass(80);
+    assertThat(memory.sessions().size()).isZero();
+    return left;
   }
 
   @Test
@@ -128,6 +190,9 @@ class SpooledSessionsTest {
     for (int i = 0; i < seals; i++) {
       if (finalized) {
         memory.sessions().awaitSpools();
+      }
+      if (finalized && keepsNames) {
+        memory.sessions().keepSpoolsNames();
       }
       memory.senders().noteSeal(window, window + 1, true);
       memory.age(++window, false);
