@@ -249,7 +249,7 @@ export class Folder {
 
   /** Whether no other process can have taken a file, so that one which is gone was deleted. */
   async isUndisturbed() {
-    return !this.#wasDisturbed && this.exists() && (await this.#isThere(`${this.#owner}.lock`));
+    return !this.#wasDisturbed && (!this.#owner || (await this.#isThere(`${this.#owner}.lock`)));
   }
 
   /**
@@ -257,10 +257,7 @@ export class Folder {
    * @param {string} [outOf]
    */
   async make(outOf) {
-    if (this.#owner && !(await this.disk.call("stat", this.path))) {
-      this.#wasDisturbed = !(await this.isUndisturbed());
-      await this.release();
-    }
+    if (this.#owner && !(await this.disk.call("stat", this.path))) await this.release();
     if (!this.#owner) {
       this.#owner = await this.#newLock();
       this.path = this.#pathFor(this.#owner);
@@ -324,6 +321,7 @@ export class Folder {
   /** Leaves what is there to the next process. */
   async release() {
     const owner = this.#owner;
+    this.#wasDisturbed = !(await this.isUndisturbed());
     this.#owner = undefined;
     if (owner) await this.disk.call("unlock", `${owner}.lock`).catch(() => {});
   }

@@ -44,6 +44,14 @@ export const newCopy = (isDraft) => ({ file: undefined, hasFailed: false, isTake
 /** @type {(batch: Batch) => boolean} whether a file may hold its events */
 export const hasCopy = ({ copy }) => copy !== undefined && !copy.hasFailed;
 
+/**
+ * Gives up its copy, unless the file may have its name.
+ * @param {Batch} batch
+ */
+export function doWithoutDraft({ copy }) {
+  if (copy?.isDraft) copy.hasFailed = true;
+}
+
 /** @param {Copy} copy */
 export const isRecent = (copy) => nowMs() - copy.madeAtMs < RECENT_MS;
 
@@ -295,6 +303,7 @@ export class Outbox {
    */
   settle(batch, answer) {
     const [parts, fate] = remainder(batch, answer);
+    doWithoutDraft(batch);
     const lost = batch.events.length - answer.saved - parts.flat().length;
     const { offsetMs, position, partOf = answer.sequence } = batch;
     batch.parts = parts.map((events) => ({ events, offsetMs, position, partOf, copy: hasCopy(batch) ? newCopy(false) : undefined }));

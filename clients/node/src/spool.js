@@ -4,7 +4,7 @@ import { Backlog } from "./backlog.js";
 import { correctDates, nowMs } from "./clock.js";
 import { Folder, ignoreGone } from "./folder.js";
 import { Keeper } from "./keeper.js";
-import { hasCopy, newCopy } from "./outbox.js";
+import { doWithoutDraft, hasCopy, newCopy } from "./outbox.js";
 import { STORED_FRAME } from "./spool-file.js";
 
 /** @import { ClusterPin } from "./nodes.js" */
@@ -244,8 +244,7 @@ export class Spool {
     if (!naming || (!naming.isDone && nowMs() < naming.untilMs)) return undefined;
     this.#naming = undefined;
     if (naming.isDone) return undefined;
-    // Those that have no file yet do without one.
-    for (const { copy } of [naming.batch, ...this.#outbox.ready]) if (copy?.isDraft) copy.hasFailed = true;
+    [naming.batch, ...this.#outbox.ready].forEach(doWithoutDraft);
     if (!hasCopy(naming.batch)) return undefined;
     this.#outbox.unnumber(naming.sequence, naming.batch);
     this.#keepUnsettled(naming.sequence, async () => {});
@@ -262,7 +261,7 @@ export class Spool {
   settled(sequence, { events, copy, parts = [] }) {
     if (events.length > 0) this.#answeredAtMs = nowMs();
     const copies = parts.flatMap((part) => (part.copy ? [{ copy: part.copy, content: { events: part.events, offsetMs: part.offsetMs } }] : []));
-    if (copy) this.#keepUnsettled(sequence, () => this.#replaceJob("settle", copy, copies));
+    if (copy && !copy.hasFailed) this.#keepUnsettled(sequence, () => this.#replaceJob("settle", copy, copies));
   }
 
   /**

@@ -209,12 +209,11 @@ class Folder:
 
     def is_undisturbed(self) -> bool:
         """Whether no other process can have taken a file, so that one which is gone was deleted."""
-        return not self._was_disturbed and self._lock is not None and os.path.exists(self._lock.path)
+        return not self._was_disturbed and (self._lock is None or os.path.exists(self._lock.path))
 
     def make(self, out_of: Path | None = None) -> None:
         """Unless it exists. To make it out of another folder takes no room on the disk."""
         if self._lock and not self.path.is_dir():
-            self._was_disturbed = self._was_disturbed or not self.is_undisturbed()
             self.release()
         if not self._lock:
             self._lock = self._new_lock()
@@ -273,6 +272,7 @@ class Folder:
 
     def release(self) -> None:
         """Leaves what is there to the next process."""
+        self._was_disturbed = not self.is_undisturbed()
         if self._lock:
             self._lock.release()
         self._lock = None

@@ -87,6 +87,11 @@ class Batch:
     def content(self) -> Content:
         return Content(self.events, self.offset_ms, self.frame, self.undated)
 
+    def do_without_draft(self) -> None:
+        """Gives up its copy, unless the file may have its name."""
+        if self.copy and self.copy.claim():
+            self.copy.has_failed = True
+
     def follow(self, copy: Copy | None) -> "Batch":
         """Gives it a file that takes the place of that one, so that it cannot do without."""
         self.copy = Copy() if copy and not copy.has_failed else None
@@ -314,6 +319,7 @@ class Outbox:
         """Takes a final answer. Returns whether it leaves the fate of some events unknown."""
         batch = self.sent[answer.sequence]
         parts, fate = remainder(batch.events, batch.attempts, answer)
+        batch.do_without_draft()
         lost = len(batch.events) - answer.saved - sum(map(len, parts))
         with self._changed:
             if self.abandoned:

@@ -248,10 +248,8 @@ class Spool:
         self._naming = None
         if naming.is_done:
             return None
-        # Those that have no file yet do without one.
         for batch in (naming.batch, *self._outbox.ready):
-            if batch.copy and batch.copy.claim():
-                batch.copy.has_failed = True
+            batch.do_without_draft()
         if not naming.batch.has_copy():
             return None
         self._outbox.unnumber(naming.sequence)
@@ -264,7 +262,7 @@ class Spool:
         """Takes a batch that has its final answer."""
         if batch.events:
             self._answered_at_ms = now_ms()
-        if copy := batch.copy:
+        if (copy := batch.copy) and (batch.has_copy() or any(part.copy for part in batch.parts)):
             parts = [(part.copy, part.content()) for part in batch.parts if part.copy]
             self._keep_unsettled(sequence, functools.partial(self._replace_job, self._folder.settle, copy, parts))
 

@@ -354,13 +354,12 @@ final class SpoolFolder {
 
   /** Whether no other process can have taken a file, so that one which is gone was deleted. */
   boolean isUndisturbed() {
-    return !wasDisturbed && lock != null && Files.exists(lock.path);
+    return !wasDisturbed && (lock == null || Files.exists(lock.path));
   }
 
   /** Unless it exists. To make it out of another folder takes no room on the disk. */
   void make(@Nullable Path outOf) throws IOException {
     if (lock != null && Files.notExists(own)) {
-      wasDisturbed = !isUndisturbed();
       release();
     }
     if (lock == null) {
@@ -446,6 +445,7 @@ final class SpoolFolder {
 
   /** Leaves what is there to the next client. */
   void release() throws IOException {
+    wasDisturbed = !isUndisturbed();
     SpoolLock held = lock;
     lock = null;
     if (held != null) {

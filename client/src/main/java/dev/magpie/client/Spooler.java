@@ -122,16 +122,20 @@ final class Spooler {
   void settle(SentBatch batch, Outcome outcome, long nowMs) {
     answeredAtMs = batch.size() > 0 ? nowMs : answeredAtMs;
     spool.noteAnswered(batch);
+    if (batch.copy != null) {
+      batch.copy.doWithout();
+    }
+    DiskCopy copy = DiskCopy.exists(batch.copy) ? batch.copy : null;
     List<Draft> parts = sequences.settle(batch, outcome);
     named.remove(batch);
-    if (batch.copy != null) {
-      spool.settle(batch.id().sequence(), batch.copy, parts);
+    if (copy != null) {
+      spool.settle(batch.id().sequence(), copy, parts);
     }
     if (outcome instanceof Outcome.Saved saved
         && batch.size() > 0
         && saved.receipt().redated().size() == batch.size()) {
       // Their windows have closed, so they have no reason to go before the live events.
-      outbox.evict(copy -> !copy.isRecent());
+      outbox.evict(other -> !other.isRecent());
     }
   }
 

@@ -38,6 +38,10 @@ final class ClientProcess implements AutoCloseable {
   static final Path CLIENTS = Path.of("..", "clients");
   static final Path SHADED_JAR =
       CLIENTS.resolve("java/target/magpie-client-shaded-" + Version.NUMBER + ".jar");
+
+  /** A built checkout, which the full run of {@code scripts/test} makes. */
+  static final Path LAST_RELEASE = Path.of("..", "target", "last-release").toAbsolutePath();
+
   static final int USUAL_BUFFER = 200_000;
 
   enum Language {
@@ -81,16 +85,20 @@ final class ClientProcess implements AutoCloseable {
   private final Process process;
 
   ClientProcess(ProcessBuilder command) throws IOException {
-    process = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    boolean hasLog = command.redirectError().file() != null;
+    process = (hasLog ? command : command.redirectError(ProcessBuilder.Redirect.INHERIT)).start();
   }
 
   ClientProcess(Language language, String url) throws IOException {
     this(command(language, url, "", USUAL_BUFFER, 0));
   }
 
-  /** The client of another release, from a built checkout of it. */
   static ClientProcess ofCheckout(Path checkout, Language language, String url) throws IOException {
-    ProcessBuilder command = command(language, url, "", USUAL_BUFFER, 0);
+    return new ClientProcess(ofCheckout(checkout, command(language, url, "", USUAL_BUFFER, 0)));
+  }
+
+  /** Makes it the client of another release, from a built checkout of it. */
+  static ProcessBuilder ofCheckout(Path checkout, ProcessBuilder command) {
     command
         .command()
         .replaceAll(
@@ -98,7 +106,7 @@ final class ClientProcess implements AutoCloseable {
                 word.replace(SHADED_JAR.toString(), checkout + "/cli/target/lib/*")
                     .replace(CLIENTS + "/conformance", checkout + "/clients/conformance"));
     command.environment().put("PYTHONPATH", checkout + "/clients/python/src");
-    return new ClientProcess(command);
+    return command;
   }
 
   /** The source is named as the language. The cluster may be empty. */
@@ -108,6 +116,18 @@ final class ClientProcess implements AutoCloseable {
     List<String> words = new ArrayList<>(language.driver());
     words.addAll(List.of(language.name(), urls, cluster, "" + bufferEvents, "" + clockErrorMs));
     return withPythonClient(new ProcessBuilder(words));
+  }
+
+  /** The Java client then gets the command's own logger. */
+  static ProcessBuilder loggingTo(Path log, ProcessBuilder command) {
+    command
+        .command()
+        .replaceAll(
+            word ->
+                word.replace(
+                    "target/test-classes",
+                    "target/test-classes" + File.pathSeparator + "target/lib/*"));
+    return command.redirectError(log.toFile());
   }
 
   static ProcessBuilder withPythonClient(ProcessBuilder command) {
@@ -187,8 +207,19 @@ final class ClientProcess implements AutoCloseable {
     assertThat(process.exitValue()).isZero();
   }
 
+  /** With the process that uses the disk for a Node client. */
   void kill() throws InterruptedException {
+    List<ProcessHandle> children = process.children().toList();
     process.destroyForcibly().waitFor();
+    children.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  /** Likewise. */
+  void signal(String name) throws IOException, InterruptedException {
+    List<String> words =
+        new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh", "" + process.pid()));
+    process.children().forEach(child -> words.add("" + child.pid()));
+    assertThat(new ProcessBuilder(words).start().waitFor()).isZero();
   }
 
   private Counts counts(String command, long timeoutMs) throws IOException {
