@@ -29,6 +29,7 @@ final class MemoryStores {
     final Map<Long, Refusal> refused = new HashMap<>();
     long trimmedBelow;
     long epoch;
+    long room = Long.MAX_VALUE;
   }
 
   final LogStore logs =
@@ -50,6 +51,11 @@ final class MemoryStores {
   /** That of the last writer, or 0. */
   synchronized long epochOf(String log) {
     return logOf(log).epoch;
+  }
+
+  /** With so many entries, the log's disks are full. */
+  synchronized void limit(String log, long entries) {
+    logOf(log).room = entries;
   }
 
   synchronized void refuse(String log, long index, Refusal refusal) {
@@ -139,7 +145,7 @@ final class MemoryStores {
       case "start" -> (long) log.entries.size();
       case "copies" -> 3;
       case "confirmEnd" -> completedFuture((long) log.entries.size());
-      case "hasRoom" -> true;
+      case "hasRoom" -> log.entries.size() - log.trimmedBelow < log.room;
       case "append" ->
           ((byte[]) given[0]).length > LogStore.MAX_ENTRY_BYTES
               ? LogException.failed("too large")

@@ -365,6 +365,23 @@ class RestoreCommandTest extends MemoryClusters {
   }
 
   @Test
+  void aRestoreThatFillsTheDisksGivesTheirRoomBack() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, 3 * HOUR, 1);
+    old.backUpTo(folder);
+    MemoryCluster heir = heirAt(old.next());
+    heir.stores.limit(Context.RESTORED_LOG, 5);
+    heir.beforeRequest = heir::settle;
+
+    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("--results-only");
+
+    heir.settle();
+    assertThat(heir.stores.logs.firstIndex(Context.RESTORED_LOG).join()).isEqualTo(5);
+    assertThat(heir.restoreFrom(folder, "--results-only").path("results").asLong())
+        .isEqualTo(3 * HOUR);
+  }
+
+  @Test
   void aRestoreThatAnotherHasReplacedFails() throws Exception {
     backUpOnlyADayAfter(0);
     Path damaged = Folders.copy(folder, elsewhere.resolve("damaged"));

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RestoreWriter {
   private static final long RETRY_MS = 500;
 
+  /** The name of a plan whose pieces were dropped. No digest has it, so no piece is taken. */
+  private static final String DROPPED = "dropped-for-room";
+
   private final Context context;
   private final Documents documents;
   private final OwnerTerm term;
@@ -61,6 +64,7 @@ final class RestoreWriter {
   void start() {
     readRecordSoon();
     term.schedule(RETRY_MS, () -> term.repeat(feed.expiryPauseMs(), this::trim));
+    term.schedule(RETRY_MS, () -> term.repeat(RETRY_MS, this::makeRoom));
   }
 
   private void readRecordSoon() {
@@ -80,17 +84,19 @@ final class RestoreWriter {
             term.loop());
   }
 
-  /** Also ends the restore if all its pieces are durable. */
+  /** Also ends the restore if all its pieces are durable, and have left room. */
   CompletableFuture<Restore> progress() {
     StoredRestore now = stored;
     if (now == null) {
       return completedFuture(new Restore(context.firstWindow(), null, 0, false));
     }
     long all = now.plan().entries();
-    long durable = now.done() ? all : readyLog().end() - now.base();
-    return durable >= all && !now.done()
-        ? replaceBy(new StoredRestore(now.plan(), now.base(), true))
-        : completedFuture(new Restore(context.firstWindow(), now.plan(), durable, now.done()));
+    long durable = now.done() ? all : openLog().end() - now.base();
+    if (durable >= all && !now.done()) {
+      readyLog();
+      return replaceBy(new StoredRestore(now.plan(), now.base(), true));
+    }
+    return completedFuture(new Restore(context.firstWindow(), now.plan(), durable, now.done()));
   }
 
   private CompletableFuture<Restore> replaceBy(StoredRestore next) {
@@ -126,7 +132,7 @@ final class RestoreWriter {
   }
 
   private CompletableFuture<Restore> beginAt(long confirmedEnd, Plan plan) {
-    if (readyLog().end() != confirmedEnd) {
+    if (openLog().end() != confirmedEnd) {
       throw Refusal.unavailable("another restore is storing its pieces");
     }
     return replaceBy(new StoredRestore(plan, confirmedEnd, false));
@@ -135,6 +141,10 @@ final class RestoreWriter {
   /** A piece that is not the next changes nothing, so it may be sent again. */
   CompletableFuture<Restore> add(String backup, long index, PieceEntry entry) {
     StoredRestore now = stored;
+    if (now != null && now.plan().backup().equals(DROPPED)) {
+      throw Refusal.conflict(
+          "the disks filled up, so this restore's pieces were dropped; give the nodes more room, or restore with --results-only");
+    }
     if (now == null || !now.plan().backup().equals(backup)) {
       throw Refusal.conflict(
           "the restore of that backup has not begun, or another has replaced it");
@@ -188,11 +198,44 @@ final class RestoreWriter {
   }
 
   private SideLog readyLog() {
-    log.demand();
-    if (!log.isReady()) {
-      throw Refusal.unavailable("the restore's log is being opened or written, or disks are full");
+    if (!openLog().isReady()) {
+      throw Refusal.unavailable("the disks are full");
     }
     return log;
+  }
+
+  private SideLog openLog() {
+    log.demand();
+    if (!log.isOpen()) {
+      throw Refusal.unavailable("the restore's log is being opened or written");
+    }
+    return log;
+  }
+
+  /**
+   * The pieces of an unfinished restore never expire, and the backup still has them. So on full
+   * disks they make way for events.
+   */
+  private void makeRoom() {
+    StoredRestore now = stored;
+    if (now == null || now.done() || !recordKnown || !log.isOpen() || log.isReady()) {
+      return;
+    }
+    if (log.end() == now.base()) {
+      trim();
+      return;
+    }
+    int read = version;
+    Plan dropped = new Plan(DROPPED, now.plan().windowMs(), null, now.plan().runs().subList(0, 1));
+    term.loop()
+        .after(
+            log.confirmEnd().thenCompose(end -> ifUnchanged(read, () -> beginAt(end, dropped))),
+            recorded -> {
+              if (log.isOpen()) {
+                log.reopen();
+              }
+            },
+            nextTurnMakesUp -> {});
   }
 
   private void readRecord() {

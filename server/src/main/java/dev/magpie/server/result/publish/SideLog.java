@@ -103,7 +103,7 @@ public final class SideLog {
     return end;
   }
 
-  /** See {@link LogWriter#confirmEnd}. The log must be ready. */
+  /** See {@link LogWriter#confirmEnd}. The log must be open. */
   public CompletableFuture<Long> confirmEnd() {
     return Objects.requireNonNull(writer).confirmEnd();
   }
@@ -151,9 +151,14 @@ public final class SideLog {
    */
   private void replaceFailedWriter() {
     if (writer != null && !appending && writer.hasFailed()) {
-      close();
-      open();
+      reopen();
     }
+  }
+
+  /** Ends its segment, so that all its entries so far can be trimmed. It must be open. */
+  public void reopen() {
+    close();
+    open();
   }
 
   private void startOver(Throwable failure) {
