@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { MagpieClient } from "magpie-client";
+import { Outbox } from "../src/outbox.js";
 
 // A port that is ours, and hangs up on every caller.
 const port = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
@@ -25,6 +26,15 @@ test("labels and amounts of the wrong type are counted, and cost no event", asyn
   ];
   for (const more of [...good, ...bad]) assert.equal(client.record("acct", "eu", 1, false, more), true);
   assert.deepEqual(client.stats(), { ...NONE, pending: good.length + bad.length, ignored: bad.length });
+  await client.close(0);
+});
+
+test("options in the place of `failed` are taken as options, and no other object for a failure", async (t) => {
+  const add = t.mock.method(Outbox.prototype, "add");
+  const client = new MagpieClient({ source: "api-17", urls, logger: { warn: () => {} } });
+  const taken = [{ labels: { a: 1 }, amount: 5 }, new Error(), { status: 200 }].map((fourth) => client.record("acct", "eu", 1, fourth));
+  assert.deepEqual(taken, [true, true, false]);
+  assert.deepEqual(add.mock.calls.map(({ arguments: [event] }) => [event.failed, event.details?.amount]), [[false, 5], [true, undefined]]);
   await client.close(0);
 });
 

@@ -281,6 +281,23 @@ describe("a spool", { concurrency: true }, () => {
     assert.deepEqual(leaving.filter((batch) => batch.events > 0 || batch.settledBelow < batch.sequence), []);
   });
 
+  test("a busy pool of threads holds up no write", async (t) => {
+    const { folder, spool, urls, files } = await setUp(t);
+    const pipe = join(folder, "pipe");
+    await promisify(execFile)("mkfifo", [pipe]);
+    // The pool's only thread waits for a writer, which comes after the close.
+    const program = `
+      import { open, openSync } from "node:fs";
+      import { MagpieClient } from ${JSON.stringify(import.meta.resolve("magpie-client"))};
+      open(${JSON.stringify(pipe)}, "r", () => {});
+      const client = new MagpieClient(${JSON.stringify({ source: "a", urls, spool })});
+      client.record("acct", "eu", 1);
+      await client.close(60_000);
+      openSync(${JSON.stringify(pipe)}, "w");`;
+    await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { env: { ...process.env, UV_THREADPOOL_SIZE: "1" }, timeout: 120_000 });
+    assert.equal(files().length, 1);
+  });
+
   test("workers of a cluster that run out of work leave their events, and two clients share them out", async (t) => {
     const { node, newClient, folder, spool, urls, files, sizesByName } = await setUp(t);
     writeFileSync(join(folder, "workers.mjs"), `

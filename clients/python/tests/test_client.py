@@ -38,6 +38,12 @@ class ClientTest(unittest.TestCase):
                 self.assertTrue(client.record("acct", "eu", 1, **more))
         self.assertEqual(client.stats(), Stats(pending=4 + len(bad), ignored=len(bad)))
 
+    def test_labels_in_the_place_of_failed_do_not_pass_for_a_failure(self):
+        client = Client("api-17", self.url)
+        with self.assertLogs("magpie_client"):
+            self.assertFalse(client.record("acct", "eu", 1, {"status": 200}))
+        self.assertEqual(client.close(0), Stats(invalid=1))
+
     def test_values_of_the_wrong_type_are_counted_and_logged_once(self):
         client = Client("api-17", self.url)
         names = [None, 7, b"acct", "\ud800"]

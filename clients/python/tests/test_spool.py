@@ -12,10 +12,11 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from magpie_client import Client, Stats, _backlog, _keeper, _spool, _wire
+from magpie_client import Client, Stats, _backlog, _keeper, _sender, _spool, _wire
 from magpie_client._folder import Folder
 from magpie_client._leftovers import Leftovers
 from stub_node import StubNode, receipt, refusal
+from system import SYSTEM_PYTHON, system_has
 
 # A busy disk can take longer to sync than an exit may wait.
 IN_MEMORY = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
@@ -33,6 +34,29 @@ for worker in workers:
     worker.start()
 for worker in workers:
     worker.join()
+"""
+
+
+# The patch comes after the client is made. Its syncs wait until another greenlet has run, and then go on.
+GEVENT = """
+import math, os, sys, time
+from magpie_client import Client
+client = Client("api-17", sys.argv[1], spool=sys.argv[2])
+sleep, fsync, turns = time.sleep, os.fsync, [0]
+from gevent import monkey
+monkey.patch_all()
+def slow_sync(descriptor):
+    before = turns[0]
+    while turns[0] == before < math.inf:
+        sleep(0.01)
+    fsync(descriptor)
+os.fsync = slow_sync
+client.record("acct", "eu", 1)
+while not client.stats().spooled:
+    turns[0] += 1
+    time.sleep(0.01)
+turns[0] = math.inf
+print(client.close().spooled)
 """
 
 
@@ -262,6 +286,23 @@ class SpoolTest(unittest.TestCase):
             client = self.client()
             client.record("acct", "eu", 1)
             self.wait_for_stats(client, spooled=1)
+
+    @unittest.skipUnless(system_has("gevent"), "it needs Debian's python3-gevent")
+    def test_under_gevent_the_application_runs_while_the_disk_syncs(self):
+        done = subprocess.run([SYSTEM_PYTHON, "-B", "-c", GEVENT, self.node.url, self.spool], check=True, capture_output=True, timeout=120)
+        self.assertEqual(done.stdout, b"1\n")
+
+    def test_a_burst_that_the_buffer_holds_goes_from_memory_while_receipts_flow(self):
+        self.patch(_spool, _WRITE_AFTER_MS=600_000, _SLOW_MS=600_000)
+        self.patch(_sender, _MIN_TIMEOUT_MS=60_000)
+        self.node.answer = receipt
+        client = self.client(max_pending=40_000)
+        with mock.patch.object(_sender.Sender, "_wake"):
+            for latency_us in range(28_000):
+                client.record("acct", "eu", latency_us)
+        with mock.patch.object(Folder, "write") as write:
+            self.assertEqual(client.flush(60), Stats(saved=28_000))
+        write.assert_not_called()
 
     def test_forked_workers_leave_only_their_own_events_and_two_clients_share_them_out(self):
         subprocess.run([sys.executable, "-B", "-c", FORKED_WORKERS, self.node.url, self.spool], check=True, capture_output=True, timeout=120)

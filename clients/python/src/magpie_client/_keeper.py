@@ -73,7 +73,7 @@ class Keeper:
         with self._in_turn:
             if self._is_released:
                 raise OSError("the client has closed")
-            give: Callable[[], _Result] = self._pool.apply(outcome) if self._pool else outcome()
+            give: Callable[[], _Result] = outcome() if self._pool is None else self._pool.apply(outcome)
         return give()
 
     def look_now(self) -> None:
@@ -109,7 +109,7 @@ class Keeper:
                 job = self._jobs.get(timeout=0 if self._look else max(0, self._look_at_ms - now_ms()) / 1000)
             end_if_forked(self._pid)
             self._attempt(job)
-        if self._pool:
+        if self._pool is not None:
             self._pool.kill()
 
     def _adopt_some(self) -> None:
@@ -150,7 +150,7 @@ def _real_thread() -> Any:
 
 
 def off_the_loop(call: Callable[[], None]) -> None:
-    if pool := _real_thread():
+    if (pool := _real_thread()) is not None:
         pool.apply(call)
         pool.kill()
     else:

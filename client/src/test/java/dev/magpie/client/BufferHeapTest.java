@@ -3,6 +3,7 @@ package dev.magpie.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Labels;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -13,8 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class BufferHeapTest {
   @ParameterizedTest
-  @CsvSource({"false, 1", "true, 1", "false, 1000000"})
-  void aFullBufferTakesAtMostTwiceItsSize(boolean greeted, int regions) throws Exception {
+  @CsvSource({"false, 1, ''", "true, 1, ''", "false, 1000000, ''", "false, 1, USD"})
+  void aFullBufferTakesAtMostTwiceItsSize(boolean greeted, int regions, String unit)
+      throws Exception {
     CompletableFuture<byte[]> never = new CompletableFuture<>();
     try (ScriptedNode paused = new ScriptedNode(batch -> never.join())) {
       Process application =
@@ -27,7 +29,8 @@ class BufferHeapTest {
                   System.getProperty("java.class.path"),
                   BufferHeapTest.class.getName(),
                   greeted ? paused.url() : "http://127.0.0.1:1",
-                  String.valueOf(regions))
+                  String.valueOf(regions),
+                  unit)
               .redirectErrorStream(true)
               .start();
       String output = new String(application.getInputStream().readAllBytes(), UTF_8);
@@ -44,7 +47,7 @@ class BufferHeapTest {
     // A batch shrinks when it is encoded, so room can appear just after an event was dropped.
     for (int before = -1; accepted > before; ) {
       before = accepted;
-      while (client.record("acct_0123456789abcdef0123", "r" + accepted % regions, 8265)) {
+      while (record(client, "r" + accepted % regions, arguments[2])) {
         accepted++;
       }
       if (client.stats().bufferedBytes() > 31 << 20) {
@@ -52,5 +55,13 @@ class BufferHeapTest {
       }
     }
     System.exit(1);
+  }
+
+  /** A parser gives a new string for each event's unit. */
+  private static boolean record(MagpieClient client, String region, String unit) {
+    return unit.isEmpty()
+        ? client.record("acct_0123456789abcdef0123", region, 8265)
+        : client.record(
+            "acct", region, 8265, false, Labels.NONE, 5, new String(unit.toCharArray()));
   }
 }

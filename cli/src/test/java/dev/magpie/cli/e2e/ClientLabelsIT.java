@@ -135,6 +135,26 @@ class ClientLabelsIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anEventWithAnAbsurdTimeCostsNoOtherItsLabels(Language language) throws Exception {
+    long farMs = Event.TIME_LIMIT_MS - 1;
+    try (ClientProcess client = start(language, "")) {
+      for (List<Long> times :
+          List.of(List.of(1000 * BARE.timeMs()), List.of(farMs, -farMs, farMs - 1))) {
+        node.turnAway();
+        List<Event> events = events(50);
+        times.forEach(timeMs -> events.add(new Event(timeMs, "far", "r0", 1)));
+        client.record(events);
+        expected.addAll(events);
+        serve(this::save);
+
+        assertAllSaved(client);
+      }
+      assertThat(client.ignored()).isZero();
+    }
+  }
+
   private static void assertAreCompact(List<Batch> batches, NameList list) {
     for (Batch batch : batches) {
       int best = CodedEvents.of(Batch.of(batch.id(), batch.events()), list).length();
