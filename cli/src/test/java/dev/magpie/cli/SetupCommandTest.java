@@ -35,6 +35,18 @@ class SetupCommandTest {
     assertThat(hosts.toFile().list()).containsExactlyInAnyOrder("a", "b", "c", "notes", "v");
   }
 
+  @Test
+  void aRunWithoutTheFleetsSecretsIsRefusedAndChangesNothing() throws Exception {
+    setUp(THREE);
+    Files.move(dir.resolve("fleet/secrets"), dir.resolve("vault"));
+
+    assertThat(run("", SIX)).isNotZero();
+
+    assertThat(errors.toString()).contains("Put that folder back");
+    assertThat(dir.resolve("fleet/secrets")).doesNotExist();
+    assertThat(dir.resolve("fleet/hosts").toFile().list()).hasSize(4);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1,16,256",

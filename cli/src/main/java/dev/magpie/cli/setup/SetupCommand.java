@@ -77,6 +77,9 @@ public final class SetupCommand implements Callable<Integer> {
             TextFiles.read(list),
             Files.exists(voters) ? Files.readAllLines(voters) : List.of(),
             earlierSettings());
+    if (inventory.nodes().stream().anyMatch(node -> node.config().security() != null)) {
+      requireEarlierSecrets();
+    }
     Map<String, List<HostList.Node>> hosts =
         inventory.nodes().stream()
             .collect(
@@ -132,13 +135,31 @@ public final class SetupCommand implements Callable<Integer> {
 
   /** What the last run told the nodes, which would refuse anything else. */
   private @Nullable FixedSettings earlierSettings() throws IOException {
+    String earlier = earlierNodeFile();
+    return earlier == null ? null : HostList.fixedIn(earlier);
+  }
+
+  /** New ones, once installed, would lock every sender out, and the nodes out of each other. */
+  private void requireEarlierSecrets() throws IOException {
+    String earlier = earlierNodeFile();
+    for (String name : List.of(SecurityFiles.CA, SecurityFiles.TOKENS)) {
+      Path file = out.resolve("secrets").resolve(name);
+      if (earlier != null && earlier.contains("\n[security]") && !Files.exists(file)) {
+        throw new IllegalArgumentException(
+            "%s is missing, though %s was set up with secrets. Put that folder back. For a new cluster, give another --out"
+                .formatted(file, out));
+      }
+    }
+  }
+
+  private @Nullable String earlierNodeFile() throws IOException {
     Path hosts = out.resolve("hosts");
     if (!Files.isDirectory(hosts)) {
       return null;
     }
     try (Stream<Path> files = Files.walk(hosts, 3)) {
       Optional<Path> any = files.filter(file -> file.endsWith("node.toml")).sorted().findFirst();
-      return any.isEmpty() ? null : HostList.fixedIn(TextFiles.read(any.get()));
+      return any.isEmpty() ? null : TextFiles.read(any.get());
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -32,7 +33,12 @@ import org.slf4j.LoggerFactory;
  * other at most once. A record is set aside, or gets another name, only after the cluster has
  * confirmed a withdrawal without it.
  */
-record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, FeedClaims claims) {
+record Delivery(
+    ClusterApi cluster,
+    ClusterTime clock,
+    DeadLetters deadLetters,
+    FeedClaims claims,
+    UploadRoom room) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
   private static final long PAUSE_MS = 200;
@@ -87,9 +93,16 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
     }
   }
 
-  /** Tries until there is an answer. */
+  /**
+   * Tries until there is an answer.
+   *
+   * @param waiting how many later records of the partition have been read
+   */
   PlanOutcome deliver(
-      TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
+      TopicPartition partition,
+      Mark plan,
+      List<ConsumerRecord<byte[], byte[]>> records,
+      IntSupplier waiting)
       throws InterruptedException {
     EventFormat format = new EventFormat(requireNonNull(plan.fields()));
     List<Event> events = new ArrayList<>();
@@ -127,7 +140,9 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
     } catch (Refusal refusal) {
       return resolve(refusal, body, offsets);
     }
-    deadLetters.setAside(bad);
+    try (HeldUp held = new HeldUp(cluster, body.source, plan.sequence())) {
+      deadLetters.setAside(bad, () -> held.tell(waiting.getAsInt()));
+    }
     return new PlanOutcome.Settled(new Counts(records.size() - bad.size(), bad.size(), 0));
   }
 
@@ -214,11 +229,21 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
               }
               return answer;
             });
-    return untilAnswered(source, () -> cluster.readOnce(request));
+    return untilAnswered(
+        source,
+        () -> {
+          room.take(json.length);
+          long beganNanos = System.nanoTime();
+          try {
+            return cluster.readOnce(request);
+          } finally {
+            room.giveBack(json.length, System.nanoTime() - beganNanos);
+          }
+        });
   }
 
   private interface Question {
-    byte[] ask() throws IOException;
+    byte[] ask() throws IOException, InterruptedException;
   }
 
   private static byte[] untilAnswered(String source, Question question)

@@ -155,7 +155,12 @@ public final class KafkaBridge {
       senders.execute(() -> cluster.keepDiscovering(() -> {}));
       ClusterTime clock = new ClusterTime(cluster);
       Delivery delivery =
-          new Delivery(cluster, clock, deadLetters, new FeedClaims(cluster, settings.group()));
+          new Delivery(
+              cluster,
+              clock,
+              deadLetters,
+              new FeedClaims(cluster, settings.group()),
+              new UploadRoom());
       while (!stopping) {
         try (TopicLookup topic = startClient(() -> new TopicLookup(settings));
             Membership member = join(topic, memory, delivery, senders)) {

@@ -378,7 +378,7 @@ final class Membership implements AutoCloseable {
           senders.submit(
               () -> {
                 delivery.requireFirstReader(lane.partition(), plan, group);
-                return delivery.deliver(lane.partition(), plan, batch);
+                return delivery.deliver(lane.partition(), plan, batch, lane::waitingRecords);
               }));
     }
     return true;
@@ -409,18 +409,21 @@ final class Membership implements AutoCloseable {
 
   private void commit(Collection<Lane> candidates, boolean mayPlan) throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> marks = new HashMap<>();
-    List<Lane> waiting = new ArrayList<>();
+    Map<TopicPartition, Lane> waiting = new HashMap<>();
     for (Lane lane : candidates) {
       Mark mark = lane.nextCommit(delivery.clock().nowMs(), mayPlan);
       if (mark != null) {
         marks.put(lane.partition(), mark.toCommit(delivery.cluster().pin().seen()));
-        waiting.add(lane);
+        waiting.put(lane.partition(), lane);
       }
     }
     if (!marks.isEmpty()) {
       requireSameTopic();
-      consumer.commitAsync(
-          marks, (offsets, failure) -> answeredCommits.add(new Commit(waiting, failure)));
+      for (Map<TopicPartition, OffsetAndMetadata> some : Commits.split(settings.group(), marks)) {
+        List<Lane> ofThose = some.keySet().stream().map(waiting::get).toList();
+        consumer.commitAsync(
+            some, (offsets, failure) -> answeredCommits.add(new Commit(ofThose, failure)));
+      }
     }
   }
 

@@ -479,7 +479,8 @@ class BeginningTest {
             cluster,
             new ClusterTime(cluster),
             new DeadLetters(settings),
-            new FeedClaims(cluster, "g"));
+            new FeedClaims(cluster, "g"),
+            new UploadRoom());
     ExecutorService senders = Executors.newCachedThreadPool();
     Kafka kafka = new Kafka();
     try (Membership member =

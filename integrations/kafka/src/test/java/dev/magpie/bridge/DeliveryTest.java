@@ -27,12 +27,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,8 +42,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -96,6 +103,57 @@ class DeliveryTest {
   void aRegionThatIsRefusedWithoutBeingNamedCostsOnlyItsOwnRecords() throws Exception {
     assertThat(deliver("eu", "odd1", "us", "odd2", "odd1", "eu")).isEqualTo(new Counts(3, 3, 0));
     assertThat(savedRegions).containsExactly("eu", "us", "eu");
+  }
+
+  @Test
+  @Timeout(60)
+  void aPartitionOutlastsItsDeadLetterTopicAndSaysMeanwhileThatItIsBehind() throws Exception {
+    AtomicInteger sends = new AtomicInteger();
+    MockProducer<byte[], byte[]> producer =
+        new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+          @Override
+          public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+            return sends.incrementAndGet() <= 2
+                ? CompletableFuture.failedFuture(new TimeoutException("its broker is away"))
+                : super.send(record);
+          }
+        };
+    List<JsonNode> notices = new CopyOnWriteArrayList<>();
+    HttpServer hearer =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    hearer.createContext(
+        "/",
+        request -> {
+          notices.add(Json.read(request.getRequestBody().readAllBytes(), JsonNode.class));
+          request.sendResponseHeaders(200, -1);
+          request.close();
+        });
+    hearer.start();
+    ClusterApi cluster =
+        new ClusterApi(List.of(URI.create("http://127.0.0.1:" + hearer.getAddress().getPort())));
+    Delivery delivery =
+        new Delivery(
+            cluster,
+            new ClusterTime(cluster),
+            new DeadLetters("bad", producer),
+            new FeedClaims(cluster, "g"),
+            new UploadRoom());
+    Mark plan = planOf("eu");
+    List<ConsumerRecord<byte[], byte[]>> bad =
+        List.of(new ConsumerRecord<>("t", 0, 0, new byte[0], new byte[] {'?'}));
+
+    try {
+      assertThat(delivery.deliver(PARTITION, plan, bad, () -> 70))
+          .isEqualTo(new PlanOutcome.Settled(new Counts(0, 1, 0)));
+    } finally {
+      hearer.stop(0);
+    }
+
+    assertThat(producer.history()).hasSize(1);
+    assertThat(notices)
+        .map(notice -> notice.get("watermark_ms") + " " + notice.get("backlog"))
+        .startsWith(plan.sequence() + " 70", plan.sequence() + " 70")
+        .endsWith(Long.MAX_VALUE + " 0");
   }
 
   /** {@link #deliver} gives up after 50 plans. */
@@ -315,7 +373,11 @@ class DeliveryTest {
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
     ClusterApi cluster = connector.apply(url);
     return new Delivery(
-        cluster, new ClusterTime(cluster), new DeadLetters(settings), new FeedClaims(cluster, "g"));
+        cluster,
+        new ClusterTime(cluster),
+        new DeadLetters(settings),
+        new FeedClaims(cluster, "g"),
+        new UploadRoom());
   }
 
   private static List<ConsumerRecord<byte[], byte[]>> recordsOf(String... regions) {
@@ -341,7 +403,8 @@ class DeliveryTest {
     lane.read(records, new OffsetAndMetadata(records.size()));
     for (int plans = 0; plans < 50 && lane.mark().offset() < records.size(); plans++) {
       Mark plan = requireNonNull(lane.nextCommit(clock.nowMs(), true));
-      PlanOutcome outcome = delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()));
+      PlanOutcome outcome =
+          delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()), () -> 0);
       lane.delivered(outcome, clock.nowMs());
     }
     return lane.mark().counts();

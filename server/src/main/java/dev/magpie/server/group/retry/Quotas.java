@@ -50,9 +50,15 @@ public final class Quotas {
    * What sessions and spans take beyond their share, if a node with a larger budget let them in.
    */
   public long excessBytes() {
-    return Math.max(
-        0,
-        accounts.sessionBytes() + retiredBytes + spanBytes - (long) (SHARE_OF_BOTH * budgetBytes));
+    return Math.max(0, -freeOfBoth());
+  }
+
+  /** What is left of the room that sessions and spans share. */
+  public long freeOfBoth() {
+    return (long) (SHARE_OF_BOTH * budgetBytes)
+        - accounts.sessionBytes()
+        - retiredBytes
+        - spanBytes;
   }
 
   /** Null if there is room. Throws a {@link Refusal} if fewer sessions would not help. */
@@ -107,9 +113,6 @@ public final class Quotas {
 
   /** The room that is left for sessions or for exports, given what that kind takes now. */
   public long freeFor(long takenBytes) {
-    return (long)
-        Math.min(
-            SHARE_OF_EACH * budgetBytes - takenBytes,
-            SHARE_OF_BOTH * budgetBytes - accounts.sessionBytes() - retiredBytes - spanBytes);
+    return (long) Math.min(SHARE_OF_EACH * budgetBytes - takenBytes, (double) freeOfBoth());
   }
 }

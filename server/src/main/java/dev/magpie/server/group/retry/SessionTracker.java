@@ -21,4 +21,7 @@ public interface SessionTracker<S extends Session> {
 
   /** Notes a batch that the session has just added. */
   void add(S session, BatchHead batch, OpenWindows open, long budgetBytes);
+
+  /** Gives back the room that sessions and spans have taken since. */
+  void shrinkToFit(long budgetBytes);
 }

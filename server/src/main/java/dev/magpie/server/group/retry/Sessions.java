@@ -348,7 +348,7 @@ public final class Sessions<S extends Session> {
     if (!bar && !batch.retryInfo().comesFromSpool()) {
       tracker.add(session, batch, open, budgetBytes);
     }
-    histories.shortenToFit();
+    shortenHistoriesToFit();
     return assignment;
   }
 
@@ -375,6 +375,7 @@ public final class Sessions<S extends Session> {
 
   /** To be called when something else has taken more of the budget. */
   public void shortenHistoriesToFit() {
+    tracker.shrinkToFit(budgetBytes);
     histories.shortenToFit();
   }
 

@@ -9,7 +9,13 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.group.entry.Checkpoint;
 import dev.magpie.server.group.retry.Account;
 import dev.magpie.server.group.retry.SessionTracker;
+import dev.magpie.server.group.retry.Sessions;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the {@link SenderProgress} of those of a group's sessions that were heard lately, and tells
@@ -18,14 +24,25 @@ import java.util.Collection;
 final class LiveSessions implements SessionTracker<TrackedSession> {
   private static final long NOT_LIVE = TrackedSession.NOT_LIVE;
 
+  /**
+   * This much is always there. Beyond it, progress borrows room that sessions and spans do not use.
+   */
   private static final double SHARE_OF_BUDGET = 0.08;
+
+  /** A progress, and the one gap that it may always have. */
+  private static final int RESERVED_EACH = SenderProgress.BYTES + Gap.BYTES;
 
   /** One session's. It allows one within each open window, and one across each end. */
   private static final int MAX_GAPS = 2 * (ClusterSettings.MAX_OVERDUE_WINDOWS + 3);
 
+  private record Followed(Sessions.Key key, TrackedSession session, SenderProgress progress) {}
+
   private final Layout layout;
+  private final SenderRoster roster;
+  private final Map<Sessions.Key, TrackedSession> table;
   // A view of all sessions, be they live or not.
   private final Collection<TrackedSession> sessions;
+  private final LongSupplier freeBytes;
   // Invariant: the number of those that have a progress, and of all their gaps.
   private long tracked;
   private long gaps;
@@ -35,9 +52,16 @@ final class LiveSessions implements SessionTracker<TrackedSession> {
   // The last window that is known to have closed on time.
   private long sealedWindow = NOT_LIVE;
 
-  LiveSessions(Layout layout, Collection<TrackedSession> sessions) {
+  LiveSessions(
+      Layout layout,
+      Map<Sessions.Key, TrackedSession> table,
+      SenderRoster roster,
+      LongSupplier freeBytes) {
+    this.table = table;
+    this.roster = roster;
     this.layout = layout;
-    this.sessions = sessions;
+    this.sessions = table.values();
+    this.freeBytes = freeBytes;
   }
 
   @Override
@@ -59,7 +83,7 @@ final class LiveSessions implements SessionTracker<TrackedSession> {
   public void add(TrackedSession session, BatchHead batch, OpenWindows open, long budgetBytes) {
     long window = open.newest() - 1;
     if (session.progress == null) {
-      if (bytes() + SenderProgress.BYTES > SHARE_OF_BUDGET * budgetBytes) {
+      if (tracked >= trackedWithinShare(budgetBytes) + trackedInFreeRoom()) {
         untrackedWindow = window;
         session.untrackedWindow = window;
         return;
@@ -70,7 +94,7 @@ final class LiveSessions implements SessionTracker<TrackedSession> {
     }
     int before = session.progress.gaps();
     session.progress.add(batch, open, session, layout);
-    // Without room it still gets one, which shortens the histories.
+    // Without room it still gets one.
     boolean hasRoom = bytes() + 2 * Gap.BYTES <= SHARE_OF_BUDGET * budgetBytes;
     session.progress.limitGapsTo(hasRoom ? MAX_GAPS : Math.max(1, before));
     gaps += session.progress.gaps() - before;
@@ -186,8 +210,37 @@ final class LiveSessions implements SessionTracker<TrackedSession> {
     return tracked * SenderProgress.BYTES + gaps * Gap.BYTES;
   }
 
-  /** Beyond its share, if the log came from a node with a larger budget. */
-  long excessBytes(long budgetBytes) {
-    return Math.max(0, tracked * SenderProgress.BYTES - (long) (SHARE_OF_BUDGET * budgetBytes));
+  /** The lightest sessions give way, and so many that this is seldom needed. */
+  @Override
+  public void shrinkToFit(long budgetBytes) {
+    long beyondShare = tracked - trackedWithinShare(budgetBytes);
+    if (beyondShare <= 0 || beyondShare <= trackedInFreeRoom()) {
+      return;
+    }
+    List<Followed> followed = new ArrayList<>();
+    table.forEach(
+        (key, session) -> {
+          if (session.progress != null) {
+            followed.add(new Followed(key, session, session.progress));
+          }
+        });
+    followed.sort(Comparator.comparingLong(one -> one.progress.weight()));
+    for (Followed one : followed.subList(0, (int) (beyondShare - trackedInFreeRoom() * 7 / 8))) {
+      long window = one.progress.heardWindow();
+      roster.doubt(one.key, one.progress.weight(), layout.endOf(window));
+      count(one.session, -1);
+      one.session.progress = null;
+      one.session.untrackedWindow = window;
+      untrackedWindow = Math.max(untrackedWindow, window);
+    }
+  }
+
+  /** Half is left to the histories, which hold what retries need. */
+  private long trackedInFreeRoom() {
+    return Math.max(0, freeBytes.getAsLong()) / 2 / RESERVED_EACH;
+  }
+
+  private static long trackedWithinShare(long budgetBytes) {
+    return (long) (SHARE_OF_BUDGET * budgetBytes / SenderProgress.BYTES);
   }
 }

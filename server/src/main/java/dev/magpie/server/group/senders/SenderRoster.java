@@ -144,6 +144,17 @@ public final class SenderRoster {
     }
   }
 
+  /**
+   * Leaves a session that cannot be followed unaffirmed, for as long as one that backs off.
+   *
+   * @param events of its recent windows, as far as this has not been told of them
+   */
+  void doubt(Sessions.Key key, long events, long nowMs) {
+    RosterEntry entry = entryOf(key);
+    entry.events += events;
+    entry.noteFailedTry(nowMs);
+  }
+
   /** It may have been any of the silent sessions, to which no answer gets through. */
   public void noteFailedGreeting(long atMs) {
     failedGreetingMs = Math.max(failedGreetingMs, atMs);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -36,12 +37,13 @@ public final class Senders {
   public Senders(
       Layout layout,
       Map<Sessions.Key, TrackedSession> sessions,
-      Supplier<Stream<String>> liveExporters) {
+      Supplier<Stream<String>> liveExporters,
+      LongSupplier freeBytes) {
     this.layout = layout;
     this.sessions = sessions;
-    this.live = new LiveSessions(layout, sessions.values());
-    this.liveExporters = liveExporters;
     this.roster = new SenderRoster(layout);
+    this.live = new LiveSessions(layout, sessions, roster, freeBytes);
+    this.liveExporters = liveExporters;
   }
 
   public SenderRoster roster() {
@@ -63,6 +65,11 @@ public final class Senders {
     BatchHead batch = HeldSpans.asSent(logged);
     if (!batch.retryInfo().leavesNumber() && !batch.retryInfo().comesFromSpool()) {
       roster.noteSaved(batch, sendsWatermarks(batch.id()), open.oldest(), timeMs);
+      TrackedSession session = sessions.get(new Sessions.Key(batch.id()));
+      if (session != null && session.progress == null && batch.size() > 0) {
+        // There was no room to follow it, so nothing shows that it has sent all.
+        roster.doubt(new Sessions.Key(batch.id()), 0, timeMs);
+      }
     }
   }
 
@@ -233,11 +240,6 @@ public final class Senders {
   /** What the progress of the live sessions takes of the heap. */
   public long progressBytes() {
     return live.bytes();
-  }
-
-  /** What that takes beyond its share, if the log came from a node with a larger budget. */
-  public long excessBytes(long budgetBytes) {
-    return live.excessBytes(budgetBytes);
   }
 
   /** All but each session's progress, which is written with its session. */

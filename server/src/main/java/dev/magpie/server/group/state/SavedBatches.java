@@ -47,7 +47,7 @@ public final class SavedBatches {
     liveWindows = 1 + settings.graceMs() / layout.windowMs();
     Map<Sessions.Key, TrackedSession> table = new HashMap<>();
     spans = new SpanMemory(layout.windowMs(), settings.retentionMs(), budgetBytes);
-    senders = new Senders(layout, table, spans::liveSources);
+    senders = new Senders(layout, table, spans::liveSources, this::freeForProgress);
     sessions =
         new Sessions<>(
             settings, budgetBytes, table, accounts, senders.tracker(), this::freeForHistories);
@@ -182,9 +182,10 @@ public final class SavedBatches {
 
   /** Histories keep their share even if the log came from a node with a larger budget. */
   private long freeForHistories() {
-    long budgetBytes = sessions.budgetBytes();
-    long excessBytes =
-        sessions.quotas(spans.bytes()).excessBytes() + senders.excessBytes(budgetBytes);
-    return budgetBytes - heapBytes() + excessBytes;
+    return sessions.budgetBytes() - heapBytes() + sessions.quotas(spans.bytes()).excessBytes();
+  }
+
+  private long freeForProgress() {
+    return sessions.quotas(spans.bytes()).freeOfBoth();
   }
 }

@@ -161,11 +161,11 @@ class RequestTreesTest {
       boolean knownToNest =
           counts
               && levels > 0
-              && counting.stream().allMatch(span -> deepestShown.get(span) >= levels);
+              && counting.stream().allMatch(span -> deepestShown.getOrDefault(span, 0) >= levels);
       boolean mayBeInner =
           !statesFlags
               && request.parent != 0
-              && shownBelow.get(request) < deepestShown.get(request);
+              && shownBelow.getOrDefault(request, 0) < deepestShown.getOrDefault(request, 0);
       if ((nestingShows || (knownToNest && !filtered)) && sure > (counts ? 1 : 0)) {
         faults.add("has an inner span without doubt");
       } else if (counts && entersProcess && !mayBeInner && sure == 0) {
@@ -188,8 +188,8 @@ class RequestTreesTest {
       int deepest = deepestShown.values().stream().mapToInt(each -> each).max().orElse(0);
       List<Made> servers = export.stream().filter(span -> span.kind == Span.SERVER).toList();
       for (Made span : servers) {
-        shownBelow.putIfAbsent(span, levelsBelow(span, export));
-        deepest = Math.max(deepest, isNamed(span) ? shownBelow.get(span) : 0);
+        int levels = shownBelow.computeIfAbsent(span, first -> levelsBelow(span, export));
+        deepest = Math.max(deepest, isNamed(span) ? levels : 0);
       }
       for (Made span : servers) {
         deepestShown.putIfAbsent(span, deepest);

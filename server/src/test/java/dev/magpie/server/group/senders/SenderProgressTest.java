@@ -99,6 +99,46 @@ class SenderProgressTest {
   }
 
   @Test
+  void aLargeSenderIsFollowedThoughSmallOnesHaveFilledTheGroup() {
+    IntStream.range(0, 1000).forEach(i -> saveSmall(i, 0));
+    group.send(0, 0, 15_000);
+    group.send(2, 19_000, 19_500);
+    group.send(3, 19_500, 30_000);
+
+    assertThat(group.memory.senders().unaffirmed(group.window + 1)).containsOnlyKeys("api");
+    assertThat(group.memory.senders().unaffirmed(group.window + 2)).isEmpty();
+  }
+
+  @Test
+  void aSenderForWhoseProgressThereIsNoRoomAffirmsNothing() {
+    for (int round = 0; round < 3; round++) {
+      IntStream.range(500 * round, 500 * round + 500).forEach(i -> saveSmall(i, 0));
+      IntStream.range(0, 3).forEach(unused -> group.seal());
+    }
+    IntStream.range(0, 1500).forEach(i -> saveSmall(i, 1));
+    group.send(0, 0, 10_000);
+
+    assertThat(group.unaffirmed().values().stream().mapToLong(events -> events).sum())
+        .isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  void lightSendersGiveWayToNewSessionsAndThenAffirmNothing() {
+    group.send(0, 0, 10_000);
+    IntStream.range(0, 1500).forEach(i -> saveSmall(i, 0));
+
+    assertThat(group.memory.heapBytes()).isLessThanOrEqualTo(GroupOfSenders.BUDGET_BYTES);
+    assertThat(group.unaffirmed()).isNotEmpty().doesNotContainKey("api");
+    assertThat(group.unaffirmed().values().stream().mapToLong(events -> events).sum())
+        .isEqualTo(group.memory.senders().laggardsAt(group.window).size());
+  }
+
+  private void saveSmall(int number, long sequence) {
+    Batch small = Batch.of(new BatchId("small-" + number, "s", sequence), group.eventsOf(0, 10));
+    group.save(small.withWatermark(group.timeOf(30_000)), 10);
+  }
+
+  @Test
   void aCheckpointOfFormat10KeepsAMissingBatch() {
     group.send(0, 0, 15_000);
     group.send(2, 22_000, 29_000);
