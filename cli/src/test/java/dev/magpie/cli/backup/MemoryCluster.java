@@ -41,6 +41,7 @@ import dev.magpie.server.result.publish.ScriptedPublisher;
 import dev.magpie.server.result.publish.SummaryWriter;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
+import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
@@ -283,6 +284,16 @@ final class MemoryCluster implements AutoCloseable {
             RangeSummary.of(shard.seal(window), late.size())
                 .withLateEvents(recorded)
                 .withFlagged(0, Failures.NONE, doubts));
+    return publish(padding, summary);
+  }
+
+  FoldSettings foldSettings() {
+    return context.foldSettings();
+  }
+
+  /** Publishes the next window with this summary. */
+  String publish(String padding, RangeSummary summary) {
+    long window = next();
     Layout layout = context.layout();
     String result =
         "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,%s'padding':'%s'}"
@@ -292,7 +303,7 @@ final class MemoryCluster implements AutoCloseable {
                 layout.startOf(window),
                 layout.endOf(window),
                 summary.events(),
-                late.isEmpty() ? "" : "\"redated_events\":" + late.size() + ",",
+                summary.redated() == 0 ? "" : "\"redated_events\":" + summary.redated() + ",",
                 padding);
     synchronized (loop) {
       stores.add(Context.RESULTS_LOG, publisher.nextEntry(result, summary));
@@ -377,6 +388,7 @@ final class MemoryCluster implements AutoCloseable {
       case "lookForRestored" -> past.lookFor((long) given[0]);
       case "lookForRestoredMarks" -> past.lookForMarks();
       case "oldestEvents" -> Long.MAX_VALUE;
+      case "firstWindow" -> firstWindow;
       case "arrivalMs" -> OptionalLong.empty();
       case "known" -> published;
       case "published" -> completedFuture(published);

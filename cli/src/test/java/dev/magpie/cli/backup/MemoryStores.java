@@ -14,6 +14,7 @@ import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.LostEntries;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,8 @@ final class MemoryStores {
   final Documents documents =
       Reflection.newProxy(
           Documents.class, (self, method, given) -> callDocuments(method.getName(), given));
+
+  volatile boolean hasVoters = true;
 
   private final Map<String, Log> byName = new HashMap<>();
   private final Map<String, Document> written = new HashMap<>();
@@ -84,6 +87,9 @@ final class MemoryStores {
   }
 
   private synchronized Object callDocuments(String method, Object[] given) {
+    if (!hasVoters) {
+      return failedFuture(new IOException("the voters are away"));
+    }
     Document now = written.getOrDefault((String) given[0], Document.NONE);
     if (!method.equals("write")) {
       return completedFuture(now);

@@ -13,6 +13,7 @@ import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
@@ -20,7 +21,9 @@ import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.history.rollup.LatencyQuestion;
+import dev.magpie.server.history.rollup.RedatedWindows;
 import dev.magpie.server.node.Core;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +124,49 @@ class QueryScenariosTest {
     assertThat(answer.topSources())
         .isNotEmpty()
         .allMatch(source -> source.upper() - source.lower() == rolledUp - answer.lateEvents());
+  }
+
+  @Test
+  @Tag("slow")
+  void earlyEventsThatHaveExpiredCutTheirOwnWindowsShort() {
+    world = keepingEventsFor(10_000);
+    world.addSource(200, 60_000);
+    world.scheduler.runFor(75_000);
+    long window = world.model.latest() - 2;
+    EventFilter byEvent = new EventFilter(null, null, null, null, null, true);
+
+    QueryAnswer answer = await(reader().queries().ask(window, window, byEvent, ASKED));
+
+    long saved =
+        RangeReaders.eventsOf(world.model, world.model.firstWindow, world.model.latest(), List.of())
+            .stream()
+            .filter(one -> world.plan.layout().windowOf(one.event().timeMs()) == window)
+            .count();
+    assertThat(answer.events()).isLessThan(saved);
+    assertThat(answer.events() + answer.unlistedSourceUpper()).isGreaterThanOrEqualTo(saved);
+    assertThat(answer.cutShort()).containsExactly(new Windows(window, window));
+    RedatedWindows around = await(reader().rollups().findRedated(window, window, true));
+    CompletableFuture<Integer> replay =
+        reader()
+            .replays()
+            .open(0, new Windows(window, window), around, byEvent, true, bytes -> {})
+            .handle((steps, failure) -> failure == null ? 200 : Retry.asRefusal(failure).status());
+    assertThat(await(replay)).isEqualTo(Refusal.EXPIRED);
+  }
+
+  @Test
+  @Tag("slow")
+  void eventsThatOutliveTheirResultsCanBeQueried() {
+    world = Scenario.settled(1, new Plan(3, 3, world.plan.settings(), 10_000));
+    world.scheduler.runFor(5000);
+    long window = world.model.latest();
+    world.await("its result has expired", 120_000, () -> reader().feed().oldestKept() > window);
+
+    QueryAnswer answer = askAndCheck(window - 2, window, EventFilter.ALL);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.events()).isPositive();
+    assertThat(answer.cutShort()).containsExactly(new Windows(window - 2, window));
   }
 
   private static LateJudge.Claim claimOf(QueryAnswer answer) {

@@ -24,6 +24,7 @@ import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.server.result.publish.Results;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.WindowTally;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.view.Scanned;
@@ -186,6 +187,31 @@ public final class Queries {
                   : CompletableFuture.failedFuture(failure);
             },
             loop);
+  }
+
+  /** See {@link QueryRun#lateEventsIn}. They may be of any time. */
+  CompletableFuture<WindowTally> lateEventsIn(RangeSummary.Gap gap) {
+    PartFold fold = new PartFold(context, threads, foldMemory);
+    CompletableFuture<WindowTally> found = new CompletableFuture<>();
+    found.whenComplete((late, failure) -> fold.close());
+    Rollup.Windows anyTime = new Rollup.Windows(Long.MIN_VALUE, gap.to());
+    QueryRun run =
+        new QueryRun(
+            context,
+            loop,
+            feed,
+            EventFilter.ALL,
+            null,
+            anyTime,
+            RedatedWindows.NONE,
+            fold,
+            found::isDone,
+            false);
+    loop.after(
+        completedFuture(gap).thenComposeAsync(run::lateEventsIn, loop),
+        found::complete,
+        found::completeExceptionally);
+    return found;
   }
 
   private static Refusal tooSlow() {

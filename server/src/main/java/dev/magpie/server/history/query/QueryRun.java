@@ -143,6 +143,26 @@ final class QueryRun {
             });
   }
 
+  /**
+   * The late events that the gap's shards have saved in its windows, as far as their own time lies
+   * in the range. It fails unless all can be read.
+   */
+  CompletableFuture<WindowTally> lateEventsIn(Gap gap) {
+    return Futures.allOrFirstFailure(
+            gap.shards().stream()
+                .map(context.layout()::groupOf)
+                .distinct()
+                .mapToObj(group -> new GroupScan(group, gap.from(), gap.to()).scanFrom(gap.from()))
+                .toList())
+        .thenApply(
+            done -> {
+              if (!missing.gaps().isEmpty()) {
+                throw Refusal.unavailable("some of these events cannot be read");
+              }
+              return dates.late();
+            });
+  }
+
   private CompletableFuture<Void> scanAround(CompletableFuture<Void> inRange, int group) {
     CompletableFuture<Void> done = inRange;
     for (Run run : redated.windows()) {

@@ -43,7 +43,11 @@ record Drift(Kind kind, Run countsIn, Strays own) {
 
   /** Whether some may count in the range, and belong outside it. */
   boolean mayBeForeignTo(Run range) {
-    return countsIn.from() <= range.to() && range.from() <= countsIn.to() && !belongsTo(range);
+    return mayCountIn(range) && !belongsTo(range);
+  }
+
+  boolean mayCountIn(Run range) {
+    return countsIn.from() <= range.to() && range.from() <= countsIn.to();
   }
 
   /** Whether some may belong to the range and others not, which shorter summaries could tell. */

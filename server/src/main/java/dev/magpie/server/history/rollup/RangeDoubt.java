@@ -140,11 +140,13 @@ final class RangeDoubt {
     List<Missing> missing = span.missing(gaps);
     gaps.addAll(around.gaps());
     drifts.addAll(around.drifts());
+    drifts.addAll(around.blind().drifts());
+    List<Gap> blind = around.blind().unexamined(gaps);
     List<RunDoubt> all = new ArrayList<>(steps);
     all.add(whole);
     for (RunDoubt one : all) {
       one.addLater(around.late(), around.named());
-      one.finish(new Run(span.keptFrom(), span.keptEnd() - 1), missing, drifts, gaps, around);
+      one.finish(new Run(span.keptFrom(), span.keptEnd() - 1), missing, drifts, blind, around);
     }
     return this;
   }

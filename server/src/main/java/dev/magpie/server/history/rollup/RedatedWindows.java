@@ -152,7 +152,9 @@ public record RedatedWindows(
     private boolean mustSplit(FixedRange part, Redated found) {
       WindowTally late = found.held().late().within(from, to);
       List<Drift> drifts =
-          found.drifts().stream()
+          Stream.concat(
+                  found.drifts().stream(),
+                  blind.drifts().stream().filter(drift -> drift.mayCountIn(found.windows())))
               .filter(drift -> drift.mayBelongTo(new Run(from, to)) && (findsAll || drift.isLate()))
               .toList();
       boolean holdsSome =
@@ -182,7 +184,7 @@ public record RedatedWindows(
           leftOut,
           strays.stream().mapToLong(Drift::events).sum(),
           RangeSummary.union(strays.stream().map(Drift::countsIn).toList()),
-          blind.after(to, findsAll ? List.of() : gaps),
+          blind.after(to, findsAll ? List.of() : blind.unexamined(gaps)),
           early,
           false);
     }

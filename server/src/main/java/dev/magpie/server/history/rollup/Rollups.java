@@ -24,9 +24,12 @@ import dev.magpie.server.history.rollup.Asked.Kind;
 import dev.magpie.server.result.publish.LargeSummaries;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +39,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -101,6 +105,7 @@ public final class Rollups {
   private final Archive archive;
   private final PeriodSummaries periods;
   private final LargerNodes larger;
+  private final ExaminedWindows examined;
   private final ViewArchive views;
 
   // These belong to the loop.
@@ -123,6 +128,7 @@ public final class Rollups {
     this.feed = feed;
     this.archive = new Archive(context, documents, loop, feed, past, loans);
     this.periods = new PeriodSummaries(context, archive, loop);
+    this.examined = new ExaminedWindows(documents, loop);
     this.larger = new LargerNodes(context, archive, this::askHere);
     this.views = new ViewArchive(context, feed, archive, past, this::spanOf);
   }
@@ -221,6 +227,7 @@ public final class Rollups {
       return confirmIfOverdue().thenCompose(latest -> searchRedated(from, to, true));
     }
     return isCurrent()
+        .thenCombine(examined.catchUp(), (isCurrent, done) -> isCurrent)
         .thenCompose(
             isCurrent ->
                 isCurrent
@@ -241,6 +248,39 @@ public final class Rollups {
     return confirmIfOverdue().handle((latest, failure) -> failure == null);
   }
 
+  public ExaminedWindows examined() {
+    return examined;
+  }
+
+  /** The windows that lack shards and are yet to be examined, in order. */
+  public CompletableFuture<List<Gap>> unexaminedIn(long from, long to) {
+    return examined
+        .catchUp()
+        .thenCompose(
+            done ->
+                walking(
+                    walk ->
+                        walk.redatedIn(spanOf(from, to).parts(Hours.of(context)), any -> false)))
+        .thenApply(
+            parts -> {
+              List<Gap> gaps = new ArrayList<>();
+              parts.forEach(part -> RangeSummary.extend(gaps, part.gaps()));
+              gaps.removeIf(Gap::whole);
+              return blindSpotsFrom(from).unexamined(gaps);
+            });
+  }
+
+  /** For a walk that folds nothing, and so need not wait its turn. */
+  private <T> CompletableFuture<T> walking(Function<ArchiveWalk, CompletableFuture<T>> work) {
+    return completedFuture(null)
+        .thenComposeAsync(
+            now ->
+                archive.borrowing(
+                    context.heap().rangeFold() + LogStore.MAX_ENTRY_BYTES,
+                    loan -> work.apply(new ArchiveWalk(archive, loan, loop.nowMs()))),
+            loop);
+  }
+
   private CompletableFuture<RedatedWindows> searchRedated(long from, long to, boolean findsAll) {
     long first = context.firstWindow();
     long latest = feed.latest();
@@ -250,18 +290,8 @@ public final class Rollups {
     WindowRuns after = spanOf(Math.max(first, Math.min(to, latest) + 1), latest);
     WindowRuns before =
         spanOf(first, findsAll ? Math.max(first - 1, Math.min(from - 1, latest)) : first - 1);
-    return completedFuture(search)
-        .thenComposeAsync(
-            same ->
-                archive.borrowing(
-                    context.heap().rangeFold() + LogStore.MAX_ENTRY_BYTES,
-                    loan -> {
-                      ArchiveWalk walk = new ArchiveWalk(archive, loan, loop.nowMs());
-                      return search
-                          .through(after, walk)
-                          .thenCompose(done -> search.through(before, walk));
-                    }),
-            loop)
+    return walking(
+            walk -> search.through(after, walk).thenCompose(done -> search.through(before, walk)))
         .handle(
             (done, failure) ->
                 failure == null
@@ -313,9 +343,13 @@ public final class Rollups {
         to > feed.latest()
             ? feed.confirmedLatest().thenApply(latest -> true)
             : asked.tellsOfLateEvents() ? isCurrent() : completedFuture(true);
-    return current.thenCompose(
-        isCurrent ->
-            past.lookFor(from).thenComposeAsync(earliest -> answer(asked, isCurrent), loop));
+    CompletableFuture<Void> caughtUp =
+        asked.tellsOfLateEvents() ? examined.catchUp() : completedFuture(null);
+    return current
+        .thenCombine(caughtUp, (isCurrent, done) -> isCurrent)
+        .thenCompose(
+            isCurrent ->
+                past.lookFor(from).thenComposeAsync(earliest -> answer(asked, isCurrent), loop));
   }
 
   /** If windows expire while they are read, a second try names them as expired. */
@@ -376,6 +410,7 @@ public final class Rollups {
     return BlindSpots.of(
         LateEvents.horizonOf(context.layout().windowMs()),
         past.cutShort(window, Long.MAX_VALUE),
+        examined.from(window),
         feed.latest());
   }
 

@@ -224,6 +224,38 @@ class LateRangesTest {
     assertThat(unnamed.cutShort()).containsExactly(new Windows(first, first));
   }
 
+  @Test
+  void lateEventsWithoutANameCountAgainstASmallMerchant() {
+    for (int window = 0; window < 2; window++) {
+      rig.publish(
+          shard ->
+              IntStream.range(0, 70_000)
+                  .forEach(i -> shard.add(i < 10 ? "small" : "big", "eu", 900)));
+    }
+    publishWith(
+        IntStream.range(0, 650)
+            .mapToObj(i -> new LateEvents.Key(first, i < 600 ? "m" + i : "small"))
+            .toList());
+
+    assertLate(first, first + 1, 650);
+    assertThat(history("small", first, first + 1, "1").cutShort())
+        .containsExactly(new Windows(first, first));
+    assertThat(history("big", first, first + 1, "1").cutShort()).isEmpty();
+    assertThat(report(first, first + 1, 2).points())
+        .extracting(MerchantReport.Point::status)
+        .containsExactly("cut_short");
+  }
+
+  @Test
+  void lateEventsThatCountInTheirOwnStepWidenNothing() {
+    publish(9);
+    publishWith(IntStream.range(0, 600).mapToObj(i -> new LateEvents.Key(first, "m" + i)).toList());
+
+    MerchantHistory small = history("small", first, first + 9, "1d");
+
+    assertThat(small.points()).hasSize(1).allMatch(point -> point.upper() == 20);
+  }
+
   private void assertLate(long from, long to, long events, Windows... cutShort) {
     Rollup rollup = rollup(from, to);
     assertThat(rollup.missing()).isEmpty();
