@@ -153,26 +153,37 @@ def coverage(record: Record) -> Iterator[Case]:
         yield unless(question["status"] in ((200,) if question["last_word"] else (0, 200, 429, 503)), "no answer", question["path"], question["status"])
 
 
+def verdict_of(events: list[Event], slo: Record) -> tuple[int, Fraction, str]:
+    """The bad events, the share of good ones, and what follows."""
+    bad = sum(event.failed or event.latency_us > slo["under_us"] for event in events)
+    good = Fraction(len(events) - bad, len(events)) if events else Fraction(1)
+    return bad, good, "met" if good >= Fraction(str(slo["target"])) else "missed"
+
+
 def objectives(record: Record) -> Iterator[Case]:
-    """The counts are exact, the upper bounds cover late events, and a verdict is given just where the range proves it."""
+    """The counts are exact but for redated events, and a verdict holds for the events whose own time lies in the range."""
     for question, answer in asked(record, "objective"):
         slo, path, where = answer["slo"], question["path"], question["where"]
         events = counted(record, answer, where)
-        bad = sum(event.failed or event.latency_us > slo["under_us"] for event in events)
-        true = len(events), bad, sum(event.latency_us > slo["under_us"] for event in events), sum(event.failed for event in events)
-        said = answer["events"]["lower"], answer["bad_events"]["lower"], answer["slow_events"], answer["failed_events"]
-        yield unless(said == true and holds(answer["events"], len(events)) and holds(answer["bad_events"], bad), "wrong counts", path, said, true)
-        good = Fraction(len(events) - bad, len(events)) if events else Fraction(1)
+        bad, good, proven = verdict_of(events, slo)
+        redated = sum(saved.window != saved.event.time_ms // record["window_ms"] for window in included(answer) for saved in by_window(record)[window])
+        true = sum(event.latency_us > slo["under_us"] for event in events), sum(event.failed for event in events)
+        said = answer["slow_events"], answer["failed_events"]
+        tight = all(holds(answer[field], count) and answer[field]["lower"] >= count - redated for field, count in (("events", len(events)), ("bad_events", bad)))
+        yield unless(said == true and tight, "wrong counts", path, answer, len(events), bad, true)
         yield unless(answer["good"]["lower"] - 1e-9 <= good <= answer["good"]["upper"] + 1e-9, "wrong share", path, answer["good"], float(good))
         verdicts = {"unproven"}
-        if not answer["missing"] and not answer["cut_short"]:
-            proven = "met" if good >= Fraction(str(slo["target"])) else "missed"
-            verdicts = {proven} if answer["events"]["upper"] == len(events) else {proven, "unproven"}
+        if whole := not (answer["missing"] or answer["cut_short"] or answer.get("late_hidden_in")):
+            verdicts = {proven} if answer["events"]["lower"] == answer["events"]["upper"] else {proven, "unproven"}
         yield unless(answer["verdict"] in verdicts, "wrong verdict", path, answer["verdict"], verdicts)
+        own = [saved for saved in record["saved"] if answer["start_ms"] <= saved.event.time_ms < answer["end_ms"] and saved.event.meets(where)]
         if question["last_word"] and answer["late_events_exact"]:
-            late = sum(saved.window > answer["to"] and answer["start_ms"] <= saved.event.time_ms < answer["end_ms"] and saved.event.meets(where)
-                       for saved in record["saved"])
+            late = sum(saved.window > answer["to"] for saved in own)
             yield unless(answer["events"]["upper"] >= len(events) + late, "late events are not covered", path, answer["events"], late)
+        if question["last_word"] and whole:
+            own_bad, _, due = verdict_of([saved.event for saved in own], slo)
+            right = holds(answer["events"], len(own)) and holds(answer["bad_events"], own_bad) and answer["verdict"] in (due, "unproven")
+            yield unless(right, "wrong by the events' own time", path, answer, len(own), own_bad)
 
 
 JUDGES = {labels_kept: "P163", breakdowns: "P164", coverage: "P165", objectives: "P166"}

@@ -8,7 +8,7 @@ from itertools import accumulate
 from typing import Any, Optional
 
 from judges import Case, Record, derived, judge, sightings, unless
-from views import RANGES, included, listed_short, may_lack_a_summary, results_of
+from views import RANGES, included, listed_short, may_hide_late_events, may_lack_a_summary, results_of
 
 NAMED_PAIRS = 512
 Json = dict[str, Any]
@@ -70,13 +70,16 @@ def was_troubled(record: Record, read: Json) -> bool:
                for text in before + [text for when, text in steps if read["began"] <= float(when) <= read["ended"]])
 
 
+def has_unnamed(record: Record, first: int, known: int) -> bool:
+    """Whether a summary of these windows may have more late merchants than it names."""
+    return NAMED_PAIRS < len({(own, name) for own, rows in late_rows(record)[0].items() for window, name, _ in rows if first <= window <= known})
+
+
 def may_be_inexact(record: Record, read: Json, answer: Json, known: int) -> bool:
-    late, _ = late_rows(record)
     later = [w for w in results_of(record) if answer["from"] <= w <= known]
     if any(results_of(record)[w]["missing_shards"] or may_lack_a_summary(record, w) for w in later):
         return True
-    return read["kind"] == "merchant" and NAMED_PAIRS < len(
-        {(own, name) for own, rows in late.items() for window, name, _ in rows if answer["from"] <= window <= known})
+    return read["kind"] == "merchant" and has_unnamed(record, answer["from"], known)
 
 
 def claims(record: Record) -> Iterator[tuple[Json, Json, int, int]]:
@@ -117,7 +120,7 @@ def short_for(record: Record, answer: Json, point: Json, window: int, merchant: 
     must = 99 * own > point["lower"] if by_own_alone else 99 * own > point["upper"] and over_one_percent(record, window, least, shown_only=True)
     # Any event that was redated into the point may be the merchant's, and then was not on time.
     redated = sum(results_of(record)[w]["redated_events"] for w in included(answer, point))
-    may = 100 * late_in(record, point, most, merchant) > max(0, point["lower"] - redated)
+    may = 100 * late_in(record, point, most, None if has_unnamed(record, answer["from"], most) else merchant) > max(0, point["lower"] - redated)
     return marked or must, marked or may or (not by_own_alone and over_one_percent(record, window, most))
 
 
@@ -147,7 +150,7 @@ def late_marks(record: Record) -> Iterator[Case]:
 
 @judge
 def late_refusals(record: Record) -> Iterator[Case]:
-    """`complete_only` refuses a range of complete and unmarked results only if late events have cut one short."""
+    """`complete_only` refuses a range of complete and unmarked results only if late events have cut one short, or a later window may hide some."""
     results = results_of(record)
     for read in record["reads"]:
         if read["kind"] in RANGES and read["strict"] and read["status"] == 409:
@@ -156,6 +159,7 @@ def late_refusals(record: Record) -> Iterator[Case]:
             seen, _ = horizons(record, read, 0)
             if last <= seen and all(w in results and not results[w]["missing_shards"] and not may_lack_a_summary(record, w) for w in windows):
                 _, most = horizons(record, read, last)
-                own = read["kind"] == "merchant" and late_in(record, {"from": first, "to": last}, most, read["asked"][3])
-                yield unless(own or any(is_short(record, w, most) for w in windows) or was_troubled(record, read),
+                whose = read["asked"][3] if read["kind"] == "merchant" and not has_unnamed(record, first, most) else None
+                own = read["kind"] == "merchant" and late_in(record, {"from": first, "to": last}, most, whose)
+                yield unless(own or may_hide_late_events(record, last, most) or any(is_short(record, w, most) for w in windows) or was_troubled(record, read),
                              "refused, though nothing is short", read["url"], read["kind"], read["asked"], read["began"], read["body"][:200])

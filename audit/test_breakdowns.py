@@ -60,6 +60,8 @@ LIES: list[tuple[Any, tuple, object]] = [
     (objectives, (*OBJECTIVE, "slo", "target"), 0.51),
     (objectives, (*OBJECTIVE, "cut_short"), [{"from": 100, "to": 100}]),
     (objectives, ("saved",), [Saved(QUICK, 100, 0), Saved(FAILED, 100, 1), Saved(QUICK, 101, 0)]),
+    (objectives, ("saved", 0), Saved(QUICK._replace(time_ms=99_000), 100, 0)),
+    (objectives, (*OBJECTIVE, "late_hidden_in"), [{"from": 101, "to": 101}]),
 ]
 
 

@@ -176,6 +176,11 @@ def history(record):
                          "count out of bounds", read["asked"], true, part)
 
 
+def may_hide_late_events(record, last, now):
+    """Whether a window after this one lacks shards or a summary, as far as a node may have known."""
+    return any(result["missing_shards"] or may_lack_a_summary(record, w) for w, result in results_of(record).items() if last < w <= now)
+
+
 @judge
 def complete_only(record):
     """With `complete_only` no answer is partial or cut short, 409 comes only in place of one, and `latest` does not fall back."""
@@ -184,13 +189,14 @@ def complete_only(record):
         about = ({k: v for k, v in read.items() if k != "body"}, read["body"][:200])
         if read["strict"] and read["status"] == 200:  # `never-back` judges how new a latest is.
             answer = json.loads(read["body"])
-            yield unless(answer["status"] == "complete" and not answer.get("cut_short"), "partial all the same", *about)
+            yield unless(answer["status"] == "complete" and not answer.get("cut_short") and not answer.get("late_hidden_in"), "partial all the same", *about)
         elif read["strict"] and read["status"] == 409:
             known, now = known_at(record, read["began"]), int(read["ended"] * 1000) // record["window_ms"]
             first, last = {"latest": (known, now - 1), "window": (read["asked"],) * 2}.get(read["kind"]) or read["asked"][:2]
             lacking = last > known or any(may_lack_a_summary(record, w) for w in range(first, last + 1))
             # Late events may have cut it short. `late-refusals` judges whether they have.
             lacking = lacking or any(result.get("redated_events") for w, result in results_of(record).items() if first < w <= now)
+            lacking = lacking or may_hide_late_events(record, last, now)
             yield unless(not whole.issuperset(range(first, last + 1)) or (read["kind"] in RANGES and lacking),
                          "refused, though complete", *about)
 
