@@ -79,7 +79,7 @@ STAGES: list[Stage] = [
         READY,
         jvms=max(1, CORES // 2),
         # Most wait for longer than they compute. The first three run their tests side by side.
-        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*.BackupSequencesTest": 4, "*": 1},
+        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*.BackupSequencesTest": 4, "*.AnswerPropertiesTest": 4, "*": 1},
     ),
     Tests("end-to-end", LAST + ("last-release",), patterns=("cli:*IT",), together=True),
     Tests(

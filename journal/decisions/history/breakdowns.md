@@ -1,6 +1,6 @@
 # Breakdowns and objectives: a view first, and else a scan
 
-Status: in force. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both.
+Status: partly overturned. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both. Later: [Verdicts go by each request's own time, and the best source answers](doubt-once.md).
 
 ## The problem
 

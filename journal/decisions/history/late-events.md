@@ -1,6 +1,6 @@
 # Late events in ranges
 
-Status: in force. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time.
+Status: partly overturned. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time. Later: [The doubt is worked out once](doubt-once.md), and covers more.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A successor's windows passed as whole while senders moved
 
-Status: fixed in 0.6. After a restore, ranges list the windows that lack what only the old cluster counted.
+Status: fixed in 0.6. After a restore, ranges list the windows that lack what only the old cluster counted. Later: [They do so at once](../../0.7/answers/marks-unknown-after-restore.md).
 
 An outside review of 0.5.0 found it by reading. While senders move from an old cluster to its successor, both count events of the same windows. A restore brings only windows from before the successor's first.
 The successor's results for the shared time said `complete`, and `complete_only` accepted them. Only the output of `restore` told of the events that were left out.

@@ -1,6 +1,6 @@
 # A merchant's history could pass `complete_only` with many late events
 
-Status: fixed in 0.6. A point is `cut_short` unless the merchant's named late events are shown to be within 1% of its events.
+Status: fixed in 0.6. A point is `cut_short` unless the merchant's named late events are shown to be within 1% of its events. Later: [Those without a name count too](../../0.7/answers/merchant-passes-with-unnamed-late-events.md).
 
 ## Cause
 

@@ -117,7 +117,6 @@ class AnswerPropertiesTest {
         judge.verdicts.forEach((verdict, count) -> verdicts.merge(verdict, count, Integer::sum));
       }
     }
-    System.out.println("VERDICTS " + verdicts);
     assertThat(verdicts).containsKeys("met", "missed");
     assertThat(4 * verdicts.getOrDefault("unproven", 0))
         .isLessThan(verdicts.values().stream().mapToInt(count -> count).sum());

@@ -91,12 +91,15 @@ export const gapsOf = ({ missing }) =>
   missing.map((gap) => `${spanOf(gap)}: ${ABSENCES[gap.reason] ?? `shards ${runs(gap.shards)}`}`);
 
 /** @param {Scene} scene */
-function cutShort({ answer: { cut_short, sources, late_events, late_events_exact } }) {
+function cutShort({ answer: { cut_short, sources, late_events, late_events_exact, late_hidden_in } }) {
   const meaning =
     "The real traffic may be higher than every figure and bound here. Requests that came later count in a later window.";
   const late = late_events
     ? [`${late_events_exact ? "" : "At least "}${counted(late_events, "request")} of this time came late.`]
     : [];
+  if (late_hidden_in && Array.isArray(cut_short) && !cut_short.length) {
+    return alert("cut-short", "Later windows may hide late requests of this range", [meaning, listed(late_hidden_in.map(spanOf), 5), ...late]);
+  }
   if (Array.isArray(cut_short)) {
     const windows = cut_short.reduce((sum, { from, to }) => sum + to - from + 1, 0);
     return alert("cut-short", `Cut short: ${counted(windows, "window")} of this range closed too early`, [

@@ -39,11 +39,11 @@ export const exactLatency = (us) => inUnits(us, unrounded);
  * @param {Answer} answer
  * @returns {Mark[]}
  */
-export function lacksOf({ status, cut_short, came_late, sampled_events }) {
+export function lacksOf({ status, cut_short, came_late, late_hidden_in, sampled_events }) {
   /** @type {Mark[]} */
   const lacks = [];
   if (status === "partial") lacks.push("partial");
-  if (came_late || (Array.isArray(cut_short) ? cut_short.length > 0 : cut_short)) lacks.push("cut-short");
+  if (came_late || late_hidden_in || (Array.isArray(cut_short) ? cut_short.length > 0 : cut_short)) lacks.push("cut-short");
   if (sampled_events > 0) lacks.push("sampled");
   return lacks;
 }

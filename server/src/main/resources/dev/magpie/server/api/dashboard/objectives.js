@@ -38,11 +38,12 @@ function doubtsOn(status) {
   const gaps = [
     ...gapsOf(status),
     cutShort > 0 && `${counted(cutShort, "window")} cut short`,
+    status.late_hidden_in && "later windows that may hide late requests",
     status.sampled_events > 0 && counted(status.sampled_events, "sampled request"),
   ].filter(Boolean);
   return gaps.length
     ? `Any number of requests may be hidden in its gaps, so the figures cover only the others. The gaps: ${listed(gaps, MOST_GAPS)}.`
-    : "The bounds allow both verdicts, since some requests came late or may be repeats.";
+    : "The bounds allow both verdicts, since some requests count in another time than their own, or may be repeats.";
 }
 
 /** @type {(label: string, value: string, ...notes: unknown[]) => HTMLElement} */

@@ -50,6 +50,12 @@ function latencyOf(percentile) {
 }
 
 /**
+ * A late request that nobody has read may have the largest amount, which makes the upper bound useless.
+ * @type {(sum: ReturnType<typeof sumOf>) => string}
+ */
+const amountOf = (sum) => (sum.upper - sum.lower >= 2n ** 48n - 1n ? `at least ${between({ lower: sum.lower, upper: sum.lower })}` : between(sum));
+
+/**
  * The columns of figures, by the names that a link sorts by.
  * @type {(unit?: string) => Record<string, {title: string, cell: (one: BreakdownRow) => unknown, size: (one: BreakdownRow) => number}>}
  */
@@ -57,7 +63,7 @@ function figuresFor(unit) {
   /** @type {(title: string, field: "sum" | "failed_sum") => ReturnType<typeof figuresFor>[string]} */
   const amount = (title, field) => ({
     title: unit ? `${title} (${visible(unit)})` : title,
-    cell: (one) => between(sumOf(one, unit, field)),
+    cell: (one) => amountOf(sumOf(one, unit, field)),
     size: (one) => Number(sumOf(one, unit, field).lower),
   });
   return {
@@ -88,7 +94,7 @@ function accuracyOf(answer) {
   );
   return areExact
     ? "Counts and sums are exact, and each percentile lies within its interval."
-    : "Each figure lies within its interval. Amounts leave out any request that came late.";
+    : "Each figure lies within its interval.";
 }
 
 /** @type {(answer: Breakdown) => unknown[]} */
@@ -98,6 +104,7 @@ const notesOn = (answer) => [
   answer.rows.length > 0 && accuracyOf(answer),
   answer.unlisted_upper > 0 && ` There may be further rows, each with at most ${counted(answer.unlisted_upper, "request")}.`,
   answer.late_events > 0 && ` ${answer.late_events_exact ? "" : "At least "}${whole(answer.late_events)} came late, and count in a later window.`,
+  answer.foreign_events > 0 && ` Up to ${whole(answer.foreign_events)} were redated from another time.`,
 ];
 
 /**

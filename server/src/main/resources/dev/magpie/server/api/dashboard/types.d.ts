@@ -99,6 +99,8 @@ interface Answer extends Windows {
   redated_events?: number;
   late_events?: number;
   late_events_exact?: boolean;
+  late_hidden_in?: Windows[];
+  foreign_events?: number;
   failed_events?: number;
   sampled_events?: number;
   /** A rollup lists the windows. */

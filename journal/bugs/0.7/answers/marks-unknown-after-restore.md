@@ -1,0 +1,13 @@
+# For two seconds after a restore, ranges lacked its marks
+
+Status: fixed in 0.7. A read of a range asks the voters for a restore first.
+
+A review of 0.6 found it. A node looked for a restore every two seconds, and in between passed the windows that the restore had marked.
+
+**Cause.** Only ranges from before the cluster's first window asked the voters.
+
+**Fix.** Each request for a range asks them, until the node knows of a restore. Concurrent requests share one question. Without voters no restore can end, so it then goes on after 500 ms. It is part of [working out a range's doubt once](../../../decisions/history/doubt-once.md).
+
+**Cost.** One read at the voters, and up to 20 ms of waiting for its turn, for each request.
+
+**Test.** `StaleNodeTest.aRestoresMarksShowAsSoonAsItHasEnded`.
