@@ -165,7 +165,7 @@ public record RangeFacts(
                     && at(gaps, run.from()).noneMatch(Missing::whole)) {
                   marks.add(run);
                 } else {
-                  append(left, new Missing(run.from(), run.to(), gap.reason(), gap.shards()));
+                  append(left, gap.within(run));
                 }
               });
     }
@@ -176,6 +176,17 @@ public record RangeFacts(
             lateEventsExact && !(isFiltered && lateEvents > 0),
             bounded && marks.isEmpty())
         .lacking(gaps);
+  }
+
+  /** A view's gaps, but for the windows that were published without any of so many shards. */
+  public List<Missing> unexplained(List<Missing> gaps, int allShards) {
+    List<Missing> left = new ArrayList<>();
+    for (Windows run : runsWith(gaps)) {
+      if (at(missing, run.from()).noneMatch(gap -> gap.shards().size() == allShards)) {
+        at(gaps, run.from()).forEach(gap -> append(left, gap.within(run)));
+      }
+    }
+    return left;
   }
 
   private RangeFacts with(

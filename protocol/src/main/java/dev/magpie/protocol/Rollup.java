@@ -84,6 +84,10 @@ public record Rollup(
       return !reason.equals(SHARDS);
     }
 
+    Missing within(Windows some) {
+      return new Missing(some.from, some.to, reason, shards);
+    }
+
     /** Such as {@code windows 7 to 9: expired}. */
     public String describe() {
       return new Windows(from, to).describe()

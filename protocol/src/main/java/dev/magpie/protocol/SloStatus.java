@@ -78,6 +78,10 @@ public record SloStatus(
       long events, long bad, long slow, long failed, List<Rollup.Missing> missing) {
     public static final Counts NONE = new Counts(0, 0, 0, 0, List.of());
 
+    public Counts lacking(List<Rollup.Missing> only) {
+      return new Counts(events, bad, slow, failed, only);
+    }
+
     /** With those of later windows. */
     public Counts plus(Counts later) {
       return new Counts(
@@ -109,7 +113,7 @@ public record SloStatus(
   }
 
   static SloStatus of(BigDecimal target, RangeFacts facts, Counts counted) {
-    RangeFacts range = facts.lacking(counted.missing);
+    RangeFacts range = facts.ofView(counted.missing, false);
     Bounds bad = range.byOwnTime(counted.bad);
     Bounds good = range.byOwnTime(counted.events - counted.bad);
     String verdict = range.provesBounds() ? verdictOf(good, bad, target) : UNPROVEN;

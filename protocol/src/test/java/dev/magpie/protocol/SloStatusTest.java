@@ -119,6 +119,38 @@ class SloStatusTest {
   }
 
   @Test
+  void aWindowThatOnlyTheViewHasIsCountedAndNotListedAsMissing() {
+    Missing noSummary = new Missing(2, 4, Missing.NOT_STORED, List.of());
+    Missing noView = new Missing(4, 4, Missing.NOT_STORED, List.of());
+
+    SloStatus status =
+        SloStatus.of(
+            TARGET,
+            range(0, 9, List.of(noSummary), List.of(), 0, 0, 0),
+            counts(9, 0).lacking(List.of(noView)));
+
+    assertThat(status.missing()).containsExactly(noView);
+    assertThat(status.cutShort()).containsExactly(new Windows(2, 3));
+    assertThat(status.verdict()).isEqualTo(SloStatus.UNPROVEN);
+  }
+
+  @Test
+  void aViewIsNotBlamedForAWindowThatWasPublishedWithoutAnyShard() {
+    RangeFacts range =
+        range(
+            0,
+            9,
+            List.of(GAP, new Missing(4, 4, Missing.SHARDS, List.of(0, 1))),
+            List.of(),
+            0,
+            0,
+            0);
+
+    assertThat(range.unexplained(List.of(new Missing(3, 4, Missing.NOT_STORED, List.of())), 2))
+        .containsExactly(new Missing(3, 3, Missing.NOT_STORED, List.of()));
+  }
+
+  @Test
   void aReportShowsTheTimesThatHaveNoPoint() {
     Slo.Listed slo = new Slo.Listed("a", Map.of(), 0, 1, TARGET, 1, 0);
     RangeFacts all =

@@ -70,7 +70,7 @@ class MonthlyReportTest {
 
       SloStatus period = cluster.api.slo("contracts", "m1", "");
       assertThat(period.to()).isEqualTo(cluster.next() - 1);
-      assertThat(period.windows()).isBetween(30L * DAY - 1, 30L * DAY);
+      assertThat(period.windows()).isBetween(30L * DAY, 30L * DAY + 1);
       assertExact(period, "m1", period.from(), period.windows());
     }
   }

@@ -1,5 +1,6 @@
 package dev.magpie.cli.backup;
 
+import dev.magpie.protocol.Labels;
 import dev.magpie.summary.view.EventColumns;
 import java.util.BitSet;
 import java.util.List;
@@ -44,7 +45,7 @@ record SavedRequest(
   /** As a recorder of views takes them. */
   record Columns(List<SavedRequest> all) implements EventColumns {
     private <T> Column<T> of(Function<SavedRequest, T> value) {
-      return Column.of(IntStream.range(0, size()).toArray(), size(), i -> value.apply(all.get(i)));
+      return Column.of(IntStream.range(0, size()).toArray(), i -> value.apply(all.get(i)));
     }
 
     @Override
@@ -75,8 +76,8 @@ record SavedRequest(
     }
 
     @Override
-    public Column<Map<String, String>> labels() {
-      return of(one -> Map.of("endpoint", one.endpoint, "version", "v1"));
+    public Column<byte[]> labels() {
+      return of(one -> Labels.of(Map.of("endpoint", one.endpoint, "version", "v1")).toBytes());
     }
 
     @Override

@@ -213,10 +213,14 @@ final class BreakdownReads {
       double most = sources.stream().mapToDouble(one -> kept.windowsOf(one.view())).max().orElse(0);
       return sources.stream()
           .filter(one -> kept.windowsOf(one.view()) == most)
-          .map(one -> ViewAnswers.ofView(facts, one, asked, kept, latencies))
+          .map(one -> viewed(facts, one, asked, kept))
           .min(
               Comparator.comparingLong(Viewed::width)
                   .thenComparing(one -> regionsOf(one, facts, kept).isEmpty()));
+    }
+
+    private Viewed viewed(RangeFacts facts, Source source, Selection asked, ViewSummaries kept) {
+      return ViewAnswers.ofView(facts, backend.layout().shards(), source, asked, kept, latencies);
     }
 
     /** Empty unless they are wanted, and the view has kept every region's rows. */
@@ -224,7 +228,7 @@ final class BreakdownReads {
         Viewed all, RangeFacts facts, ViewSummaries kept) {
       return Optional.of(all.source())
           .filter(source -> wantsRegions && source.view().fits(all.byRegion()))
-          .map(source -> ViewAnswers.ofView(facts, source, all.byRegion(), kept, latencies))
+          .map(source -> viewed(facts, source, all.byRegion(), kept))
           .filter(regions -> regions.width() == 0)
           .map(regions -> regions.table().rows());
     }
@@ -254,8 +258,7 @@ final class BreakdownReads {
       return summaryOf(List.of(point), List.of(best.source().view()))
           .thenApplyAsync(
               kept -> {
-                Viewed all =
-                    ViewAnswers.ofView(point, best.source(), best.asked(), kept, latencies);
+                Viewed all = viewed(point, best.source(), best.asked(), kept);
                 return new ViewedPoint(all, regionsOf(all, point, kept));
               },
               workers);

@@ -104,11 +104,14 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
     Function<RangeFacts, CompletableFuture<SloStatus.Counts>> count =
         point ->
             countsOf(
-                slo,
-                view,
-                whose,
-                point.from() == judged.first ? read.from() : point.from(),
-                point.to());
+                    slo,
+                    view,
+                    whose,
+                    point.from() == judged.first ? read.from() : point.from(),
+                    point.to())
+                .thenApply(
+                    all ->
+                        all.lacking(point.unexplained(all.missing(), backend.layout().shards())));
     return backend
         .rollups()
         .facts(read.from(), judged.first, read.to(), step == null ? Step.WHOLE : step, whose)

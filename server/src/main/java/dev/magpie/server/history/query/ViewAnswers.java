@@ -56,6 +56,7 @@ public final class ViewAnswers {
   /** The summaries must be those of the range, and the view must fit. */
   public static Viewed ofView(
       RangeFacts range,
+      int allShards,
       Viewed.Source source,
       Selection asked,
       ViewSummaries kept,
@@ -68,7 +69,9 @@ public final class ViewAnswers {
             range.to(),
             range.doubtfulEvents(),
             qsOf(latencies));
-    List<Missing> gaps = missingIn(rows, source.since(), kept.unfoldedFrom(source.view()));
+    List<Missing> gaps =
+        range.unexplained(
+            missingIn(rows, source.since(), kept.unfoldedFrom(source.view())), allShards);
     return new Viewed(
         source,
         asked,
