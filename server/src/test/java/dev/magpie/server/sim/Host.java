@@ -42,6 +42,9 @@ final class Host {
   /** It hears this much later than others of changes to the view, its own claims included. */
   long newsLagMs;
 
+  /** It cannot read the definitions of views, while the rest of the voters answers. */
+  boolean lacksDefinitions;
+
   /** Its last look at its processors, which covers 100 ms, has found them full. */
   boolean contended;
 

@@ -51,7 +51,8 @@ final class SimulatedDocuments {
 
     @Override
     public CompletableFuture<Document> read(String name) {
-      return call(
+      return reading(
+          name,
           () -> {
             long lagMs = life == null ? 0 : metadata.delayMs();
             Revision revision = latest.getOrDefault(name, NONE);
@@ -66,7 +67,8 @@ final class SimulatedDocuments {
 
     @Override
     public CompletableFuture<Document> readLatest(String name) {
-      return call(
+      return reading(
+          name,
           () -> {
             seen = writes;
             return latest.getOrDefault(name, NONE).document();
@@ -97,6 +99,12 @@ final class SimulatedDocuments {
     @Override
     public CompletableFuture<List<String>> list(String folder) {
       throw new UnsupportedOperationException("the logs list no folder");
+    }
+
+    private CompletableFuture<Document> reading(String name, Supplier<Document> action) {
+      return life != null && life.host.lacksDefinitions && name.equals("views")
+          ? CompletableFuture.failedFuture(new Outage("metadata"))
+          : call(action);
     }
 
     private <T> CompletableFuture<T> call(Supplier<T> action) {

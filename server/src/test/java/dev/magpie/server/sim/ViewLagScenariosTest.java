@@ -125,6 +125,23 @@ class ViewLagScenariosTest {
   }
 
   @Test
+  void aDefinitionThatThePublisherCannotSeeAtTheFirstLabelLosesNoWindow() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
+    ViewJudge judge = new ViewJudge(world);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+
+    publisher.lacksDefinitions = true;
+    judge.defineViews();
+    world.scheduler.runFor(9000);
+    assertThat(judge.asked(View::isObjective)).isNotEmpty();
+    world.sources.forEach(Source::sendLabels);
+    world.scheduler.runFor(5000);
+    publisher.lacksDefinitions = false;
+
+    judge.demandAll();
+  }
+
+  @Test
   void manyWideViewsOnASmallHeapCostNoViewAWindow() {
     Seeds.silenceNodes();
     Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.keepingEvents(1, 10_000));

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored views of windows, blocks and periods, as one node reads them. A view lists what it
@@ -74,7 +74,7 @@ public final class ViewArchive {
                     .soFar(lane, span.keptEnd())
                     .thenCompose(
                         stored ->
-                            fold(span, stored, lane, all -> all.only(views))
+                            fold(span, stored, lane, views)
                                 .thenApply(
                                     found -> found.awaiting(unfolded(views, stored, span)))));
   }
@@ -101,7 +101,7 @@ public final class ViewArchive {
     WindowRuns span = spans.apply(answer.from(), answer.to());
     return progress
         .await(ViewLane.DECLARED, span.keptEnd())
-        .thenCompose(stored -> fold(span, stored, ViewLane.DECLARED, all -> all))
+        .thenCompose(stored -> fold(span, stored, ViewLane.DECLARED, null))
         .thenApply(
             views ->
                 new StoredSummary(
@@ -111,9 +111,9 @@ public final class ViewArchive {
                     SummaryWithViews.join(summary, views, answer.from(), answer.to())));
   }
 
-  /** Of this lane and the one before it. */
+  /** Of this lane and the one before it. Without a list it takes all views. */
   private CompletableFuture<ViewSummaries> fold(
-      WindowRuns span, Stored stored, ViewLane lane, UnaryOperator<ViewSummaries> wanted) {
+      WindowRuns span, Stored stored, ViewLane lane, @Nullable List<View> wanted) {
     Shelved declared = lane == ViewLane.DECLARED ? stored.declared() : null;
     List<FixedRange> later = declared == null ? List.of() : partsOf(span, declared);
     return (lane == ViewLane.PROMPT ? promptReaders : declaredReaders)
@@ -129,7 +129,8 @@ public final class ViewArchive {
   }
 
   private CompletableFuture<ViewSummaries> foldPrompt(
-      WindowRuns span, Shelved stored, UnaryOperator<ViewSummaries> wanted) {
+      WindowRuns span, Shelved stored, @Nullable List<View> wanted) {
+    ViewLogs logs = logsOf(ViewLane.PROMPT, stored, wanted);
     List<ViewSummaries> unlabelled = new ArrayList<>();
     List<FixedRange> parts = new ArrayList<>();
     for (WindowRuns run : span.keptRuns()) {
@@ -139,11 +140,11 @@ public final class ViewArchive {
           RestoredRange.cut(run.keptFrom(), restoredEnd, at -> past.endOfPart(at, restoredEnd)));
       long end = Math.min(stored.from(), run.keptEnd());
       if (ownFrom < end) {
-        unlabelled.add(wanted.apply(ViewSummaries.unlabelled(ownFrom, end - 1)));
+        unlabelled.add(logs.pick(ViewSummaries.unlabelled(ownFrom, end - 1)));
       }
     }
     parts.addAll(partsOf(span, stored));
-    return logsOf(ViewLane.PROMPT, stored, wanted).fold(unlabelled, parts);
+    return logs.fold(unlabelled, parts);
   }
 
   /** What one lane has stored of the span. */
@@ -163,7 +164,7 @@ public final class ViewArchive {
     return parts;
   }
 
-  ViewLogs logsOf(ViewLane lane, Shelved stored, UnaryOperator<ViewSummaries> wanted) {
+  ViewLogs logsOf(ViewLane lane, Shelved stored, @Nullable List<View> wanted) {
     Executor threads = lane == ViewLane.DECLARED ? declaredThreads : archive.loop();
     return new ViewLogs(context, archive, past, lane, threads, stored, wanted);
   }

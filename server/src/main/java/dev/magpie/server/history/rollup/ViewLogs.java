@@ -13,18 +13,19 @@ import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.rollup.ViewProgress.Shelved;
 import dev.magpie.server.result.publish.LargeSummaries;
+import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and merges the ranges that one lane has stored.
  *
  * @param stored that lane's
- * @param wanted picks from each stored summary
+ * @param wanted the views to pick from each stored summary, or null for all
  */
 record ViewLogs(
     Context context,
@@ -33,13 +34,26 @@ record ViewLogs(
     ViewLane lane,
     Executor threads,
     Shelved stored,
-    UnaryOperator<ViewSummaries> wanted) {
+    @Nullable List<View> wanted) {
+  /** In the sum, and in the part that is being added. */
+  private static final long OBJECTIVE_ROW_BYTES = 1200;
+
+  ViewSummaries pick(ViewSummaries all) {
+    return wanted == null ? all : all.only(wanted);
+  }
+
+  /** Views are decoded one at a time. */
+  private long decodedBytes() {
+    return wanted != null && wanted.stream().allMatch(View::isObjective)
+        ? OBJECTIVE_ROW_BYTES * wanted.stream().mapToInt(View::rows).max().orElse(0)
+        : 2 * context.heap().roomForViews();
+  }
 
   /** Merges these ranges with the summaries that are given. */
   CompletableFuture<ViewSummaries> fold(
       List<ViewSummaries> given, List<? extends FixedRange> ranges) {
     List<ViewSummaries> parts = new ArrayList<>(given);
-    long mostBytes = context.heap().rangeFold() / 2 + 2 * context.heap().roomForViews();
+    long mostBytes = context.heap().rangeFold() / 2 + decodedBytes();
     return archive.borrowing(
         mostBytes + LogStore.MAX_ENTRY_BYTES,
         loan -> addAll(ranges, parts, loan).thenApplyAsync(all -> merge(parts), threads));
@@ -58,7 +72,7 @@ record ViewLogs(
                     List<LoggedRange> children = new ArrayList<>();
                     for (int i = 0; i < batch.size(); i++) {
                       if (found.get(i).length > 0) {
-                        add(wanted.apply(ViewSummaries.fromBytes(found.get(i))), parts);
+                        add(pick(ViewSummaries.fromBytes(found.get(i))), parts);
                       } else if (batch.get(i) instanceof LoggedRange range
                           && ViewShelf.of(range) != ViewShelf.WINDOWS) {
                         children.addAll(range.children());

@@ -36,6 +36,9 @@ public final class Views {
   /** Decoded for judging, views take about so many times their bytes. */
   private static final int DECODED_BYTES = 12;
 
+  /** No definition is unknown to a publisher for longer: without the voters, results stop first. */
+  private static final long UNSEEN_MS = 120_000;
+
   private final Context context;
   private final Documents documents;
   private final ResultFeed feed;
@@ -43,6 +46,7 @@ public final class Views {
   private final ViewFold fold;
   private final ViewArchive archive;
   private volatile @Nullable ViewArchivist archivist;
+  private volatile long unseenFrom = ResultFeed.NO_VIEWS;
 
   /** The context's executor is for readers. It and the views' own threads give way to results. */
   public Views(
@@ -69,7 +73,7 @@ public final class Views {
     this.archive = rollups.views();
     archive.mergeDeclaredViewsOn(context.compute());
     groups.recordViews(catalog::knownViews);
-    feed.lookForViewsBy(() -> catalog.latest().thenRun(this::wantDefinedViews));
+    feed.lookForViewsBy(this::lookBeforeViewsBegin);
   }
 
   public ViewCatalog catalog() {
@@ -142,11 +146,24 @@ public final class Views {
     }
   }
 
-  private void wantDefinedViews() {
+  /** The result does not wait long for this. Until it is done, any recent window may be wanted. */
+  private CompletableFuture<?> lookBeforeViewsBegin() {
+    long unseenMs = Math.min(UNSEEN_MS, context.retentionMs() / 2);
+    unseenFrom = feed.latest() + 1 - unseenMs / context.layout().windowMs();
+    wantDefinedViews();
+    return catalog
+        .latest()
+        .thenRun(
+            () -> {
+              unseenFrom = ResultFeed.NO_VIEWS;
+              wantDefinedViews();
+            });
+  }
+
+  private synchronized void wantDefinedViews() {
     feed.wantViewsFrom(
         catalog.known().stream()
             .mapToLong(one -> one.definition().fromWindow())
-            .min()
-            .orElse(ResultFeed.NO_VIEWS));
+            .reduce(unseenFrom, Math::min));
   }
 }
