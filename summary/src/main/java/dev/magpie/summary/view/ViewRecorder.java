@@ -119,7 +119,9 @@ public final class ViewRecorder {
 
   /** Stops recording the views that have had to drop rows, and lets go of them. */
   public void removeFlooded() {
-    counters.removeIf(ViewCounter::isFlooded);
+    if (counters.removeIf(ViewCounter::isFlooded)) {
+      readers.forget();
+    }
   }
 
   /** At least what it holds on the heap. It is quick enough to ask after each batch. */

@@ -56,7 +56,11 @@ public final class Admission {
     if (tryCharge(batch, claims, true)) {
       return;
     }
-    state.views().makeRoom();
+    while (state.views().makeRoom()) {
+      if (tryCharge(batch, claims, true)) {
+        return;
+      }
+    }
     if (hasRoom(batch, (long) LatencyRecorder.MAX_BYTES_PER_VALUE * batch.size(), heldBytes())) {
       claims = claims(recorders, recorder -> recorder.growthOf(batch, open));
       if (tryCharge(batch, claims, true)) {

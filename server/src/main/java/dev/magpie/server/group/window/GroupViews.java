@@ -71,7 +71,7 @@ public final class GroupViews {
 
   private final Layout layout;
   private final long roomBytes;
-  private final List<Kind> kinds = List.of(new Kind(false), new Kind(true));
+  private final List<Kind> kinds = List.of(new Kind(true), new Kind(false));
   private Supplier<List<View>> wanted = List::of;
 
   /** {@code roomBytes} are for each recorder. */
@@ -143,13 +143,17 @@ public final class GroupViews {
     kinds.forEach(kind -> kind.forgetThrough(window - 1 - KEPT_MS / layout.windowMs()));
   }
 
-  /** Gives its memory to the events. */
-  public void makeRoom() {
+  /**
+   * Gives some of its memory to the events, that of the declared views first. False if it has none.
+   */
+  public boolean makeRoom() {
     for (Kind kind : kinds) {
       if (!kind.recorders.isEmpty()) {
         kind.forgetThrough(kind.recorders.lastKey());
+        return true;
       }
     }
+    return false;
   }
 
   public long heapBytes() {
