@@ -55,11 +55,11 @@ def folder_of(stage: Stage, source: str) -> Path:
 
 
 def files_of(stage: Stage, source: str) -> list[Path]:
-    return [Path(folder, name) for folder, _, names in os.walk(folder_of(stage, source)) for name in names if name != "filler"]
+    return [Path(folder, name) for folder, _, names in os.walk(folder_of(stage, source)) for name in names if name != "filler" and not name.endswith(".lock")]
 
 
 def application(rng: random.Random, stage: Stage, source: str, seen: set[Event], buffer: int) -> None:
-    """Lives for some seconds at a time. A pause is long enough for another process to adopt its files."""
+    """Lives for some seconds at a time. A pause must not let another process adopt its files."""
     while not stage.load.quiet.is_set():
         process, until = Process(stage, source, buffer), time.monotonic() + rng.choice([1, 3, 6, 12, 30]) * rng.uniform(0.7, 1.3)
         process.tell([])
