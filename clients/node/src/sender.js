@@ -154,6 +154,11 @@ export class Sender {
   /** Returns when more will be due. */
   #advance() {
     if (this.#link?.clock.isStale()) this.#nodes.reconnect();
+    if (this.#link && this.#outbox.sent.size === 0 && this.spool?.needsNewSession(this.#sequence)) {
+      // A connection serves one session.
+      this.#session = SPOOL_SESSION + this.spool.beginSession();
+      this.#nodes.reconnect();
+    }
     if (this.#link && this.#nodes.wantsToMove() && !this.#awaitsReply()) this.#disconnect();
     if (this.#link) return this.#serve(this.#link);
     if (!this.#hangUp) {
@@ -324,7 +329,8 @@ export class Sender {
   }
 
   #mayNumber() {
-    return (this.spool?.hasRoom() ?? true) && this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED;
+    if (this.spool && (!this.spool.hasRoom() || this.spool.needsNewSession(this.#sequence))) return false;
+    return this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED;
   }
 
   /** A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none. */

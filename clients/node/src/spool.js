@@ -5,7 +5,7 @@ import { correctDates, nowMs } from "./clock.js";
 import { Folder, ignoreGone } from "./folder.js";
 import { Keeper } from "./keeper.js";
 import { doWithoutDraft, hasCopy, newCopy } from "./outbox.js";
-import { STORED_FRAME } from "./spool-file.js";
+import { randomToken, STORED_FRAME } from "./spool-file.js";
 
 /** @import { ClusterPin } from "./nodes.js" */
 /** @import { Batch, Copy, Outbox, SentBatch } from "./outbox.js" */
@@ -24,6 +24,8 @@ const SLOW_MS = 1_000;
 const MOST_READY = 256;
 // So few that have a file are sent before a receipt tells whether their windows are still open.
 const MOST_SENT_COPIES = 4;
+// A group remembers twice as many of a session's numbers.
+const MOST_AHEAD = 512;
 // A close waits so long for the next receipt. Of its timeout, the second is kept for the disk.
 const CLOSING_MS = 2_000;
 const LAST_WRITE_MS = 500;
@@ -280,6 +282,20 @@ export class Spool {
   /** The lowest of a finished batch that a file may still have. The cluster must be able to tell the next process its fate. */
   firstNumberOnDisk() {
     return Math.min(...this.#numbersOnDisk);
+  }
+
+  /**
+   * Whether the disk has kept that number for so long that this session must not go on, or the cluster would forget it.
+   * @param {number} sequence
+   */
+  needsNewSession(sequence) {
+    return sequence - this.firstNumberOnDisk() >= MOST_AHEAD;
+  }
+
+  /** Its numbers go on from the last one's. */
+  beginSession() {
+    this.#numbersOnDisk.clear();
+    return (this.#session = randomToken());
   }
 
   /** Whether no retry can come, from this process or the next. */

@@ -277,6 +277,10 @@ class Sender:
         """Sends what is due, sleeps until there is more to do, and takes the replies."""
         if link.clock.is_stale():
             self._nodes.reconnect()
+        if self.spool and not self.outbox.sent and self.spool.needs_new_session(self._sequence):
+            # A connection serves one session.
+            self._session = self.spool.begin_session()
+            self._nodes.reconnect()
         if self._nodes.wants_to_move() and not self._awaits_reply():
             self._disconnect()
             return
@@ -345,7 +349,7 @@ class Sender:
                 self._transmit(link, batch)
 
     def _may_number(self) -> bool:
-        if self.spool and not self.spool.has_room():
+        if self.spool and (not self.spool.has_room() or self.spool.needs_new_session(self._sequence)):
             return False
         return self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED
 

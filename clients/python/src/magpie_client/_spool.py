@@ -3,11 +3,13 @@
 import contextlib
 import functools
 import math
+import secrets
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 
+from . import _wire
 from ._backlog import Backlog, Entry
 from ._clock import now_ms
 from ._folder import FileGone, Folder
@@ -29,6 +31,8 @@ _SLOW_MS = 1_000
 _MOST_READY = 256
 # So few that have a file are sent before a receipt tells whether their windows are still open.
 _MOST_SENT_COPIES = 4
+# A group remembers twice as many of a session's numbers.
+_MOST_AHEAD = 512
 # A close waits so long for the next receipt. Of its timeout, the second is kept for the disk.
 _CLOSING_MS = 2_000
 _LAST_WRITE_MS = 500
@@ -269,7 +273,7 @@ class Spool:
     def _keep_unsettled(self, sequence: int, job: Callable[[], None]) -> None:
         def run() -> None:
             job()
-            self._numbers_on_disk.remove(sequence)
+            self._numbers_on_disk.discard(sequence)
             self._wake()
 
         self._numbers_on_disk.add(sequence)
@@ -278,6 +282,16 @@ class Spool:
     def numbers_on_disk(self) -> set[int]:
         """Those of finished batches that a file may still have. The cluster must be able to tell the next process their fate."""
         return self._numbers_on_disk.copy()
+
+    def needs_new_session(self, sequence: int) -> bool:
+        """Whether the disk has kept one of those for so long that this session must not go on, or the cluster would forget it."""
+        return sequence - min(self.numbers_on_disk(), default=sequence) >= _MOST_AHEAD
+
+    def begin_session(self) -> bytes:
+        """Its numbers go on from the last one's."""
+        self._session = secrets.token_hex(8)
+        self._numbers_on_disk.clear()
+        return _wire.SPOOL_SESSION + self._session.encode()
 
     def may_leave(self) -> bool:
         """Whether no retry can come, from this process or the next."""

@@ -344,6 +344,11 @@ final class Spool {
     return first == null ? Long.MAX_VALUE : first;
   }
 
+  /** For a session that has ended without calling those settled. */
+  void forgetNumbers() {
+    numbersOnDisk.clear();
+  }
+
   void noteSent(SentBatch batch) {
     synchronized (inFlight) {
       inFlight.add(batch);

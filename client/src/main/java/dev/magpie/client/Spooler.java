@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.client.Host.Link;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +76,10 @@ final class Spooler {
 
   /** Whether another batch may be numbered. */
   boolean hasRoom() {
-    return awaitingName() == null && named.size() < MAX_NAMED_IN_FLIGHT && outbox.hasRoomToTake();
+    return awaitingName() == null
+        && named.size() < MAX_NAMED_IN_FLIGHT
+        && outbox.hasRoomToTake()
+        && !needsNewSession();
   }
 
   /** For a batch that has just been numbered. False if it must wait for {@link #takeNamed}. */
@@ -142,6 +146,21 @@ final class Spooler {
   /** No batch may call this number settled, or a higher one. */
   long firstUnsettled() {
     return spool.firstNumberOnDisk();
+  }
+
+  /**
+   * Whether the disk has kept that number for so long that this session must not go on, or the
+   * cluster would forget it.
+   */
+  boolean needsNewSession() {
+    return sequences.next() - spool.firstNumberOnDisk() >= Sequences.MAX_UNSETTLED / 2;
+  }
+
+  /** Returns its name. Its numbers go on from the last one's. */
+  String beginSession() {
+    String session = BatchId.SPOOLING + MagpieClient.randomName();
+    spool.forgetNumbers();
+    return session;
   }
 
   /** Whether no retry can come, from this client or the next. */

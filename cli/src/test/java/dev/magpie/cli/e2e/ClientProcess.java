@@ -196,6 +196,11 @@ final class ClientProcess implements AutoCloseable {
     return counts("flush", Eventually.LIMIT_MS);
   }
 
+  /** A flush that is not awaited. */
+  void sendNow() throws IOException {
+    ask("flush", 0);
+  }
+
   Counts closeWithin(long timeoutMs) throws IOException {
     return counts("close", timeoutMs);
   }

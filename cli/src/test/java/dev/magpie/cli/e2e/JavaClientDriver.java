@@ -63,7 +63,10 @@ final class JavaClientDriver {
     long timeoutMs = Long.parseLong(fields[1]);
     ClientStats stats =
         switch (fields[0]) {
-          case "flush" -> client.flush().get(timeoutMs, TimeUnit.MILLISECONDS);
+          case "flush" ->
+              timeoutMs == 0
+                  ? client.flush().getNow(client.stats())
+                  : client.flush().get(timeoutMs, TimeUnit.MILLISECONDS);
           case "close" -> client.closeAsync(Duration.ofMillis(timeoutMs)).get();
           default -> client.stats();
         };

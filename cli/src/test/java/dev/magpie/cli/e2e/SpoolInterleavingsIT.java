@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EndToEnd(lengthy = true)
 class SpoolInterleavingsIT {
   private static final int EVENTS = 20;
+  private static final int REMEMBERED = 1024;
   private static final int RUNS_AT_ONCE = 24;
 
   /** In both, a batch of two regions is withdrawn, and its parts are saved. */
@@ -46,7 +47,13 @@ class SpoolInterleavingsIT {
   enum Fault {
     STALL,
     STALL_AND_KILL,
-    FAILURE
+    FAILURE,
+    /** For more batches than a group remembers. That is costly, so it strikes at every 4th step. */
+    LONG_STALL_AND_KILL;
+
+    boolean kills() {
+      return this == STALL_AND_KILL || this == LONG_STALL_AND_KILL;
+    }
   }
 
   @TempDir(factory = SpoolIT.InMemory.class)
@@ -65,7 +72,9 @@ class SpoolInterleavingsIT {
         assertThat(steps).isGreaterThan(15);
         for (int step = 1; step <= steps; step++) {
           for (Fault fault : Fault.values()) {
-            runs.add(new Run(language, library, left, story, fault, step));
+            if (fault != Fault.LONG_STALL_AND_KILL || (story == Story.OWN && step % 4 == 0)) {
+              runs.add(new Run(language, library, left, story, fault, step));
+            }
           }
         }
       }
@@ -167,14 +176,25 @@ class SpoolInterleavingsIT {
         Event event = recordOne(first);
         eventually(() -> assertThat(node.saved()).contains(event));
       }
-      if (fault == Fault.STALL_AND_KILL) {
+      for (int later = 0; fault == Fault.LONG_STALL_AND_KILL && later < REMEMBERED; later++) {
+        long saved = first.stats().saved();
+        recordOne(first);
+        first.sendNow();
+        for (long endMs = System.currentTimeMillis() + Eventually.LIMIT_MS;
+            first.stats().saved() == saved; ) {
+          assertThat(System.currentTimeMillis()).isLessThan(endMs);
+          Thread.sleep(1);
+        }
+      }
+      if (fault.kills()) {
+        eventually(() -> assertThat(node.saved()).contains(recorded.get(recorded.size() - 1)));
         first.kill();
         workers.remove(first);
       } else {
         disk.mend();
       }
 
-      if (wasSpooled || fault != Fault.STALL_AND_KILL) {
+      if (wasSpooled || !fault.kills()) {
         eventually(() -> assertThat(node.saved()).containsAll(recorded));
       }
       eventually(
@@ -204,10 +224,11 @@ class SpoolInterleavingsIT {
       return node.saved().size() >= recorded.size() && SpoolFiles.in(spool).isEmpty();
     }
 
-    /** As a group does, it cannot tell the fate of a number that was called settled. */
+    /** As a group does, it cannot tell the fate of a number that was called settled, or is old. */
     private synchronized Reply answer(StubNode node, Batch batch) {
       BatchId id = batch.id();
-      if (id.sequence() < floors.merge(id.session(), batch.settledBelow(), Math::max)) {
+      long floor = Math.max(batch.settledBelow(), id.sequence() - REMEMBERED + 1);
+      if (id.sequence() < floors.merge(id.session(), floor, Math::max)) {
         return StubNode.refuse(batch, Refusal.TOO_OLD, "sequence");
       }
       return batch.regions().size() > 1
