@@ -1,6 +1,6 @@
 # The spool in Python and Node
 
-Status: in force. Both follow the Java client's design: one file for each batch, whose name is its state. This entry has what is their own.
+Status: in force, but for the lease, the final dates and the limits; see [the later entry](spool-ownership.md). Both follow the Java client's design: one file for each batch, whose name is its state. This entry has what is their own.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A spool is one file for each batch, and the file's name is its state
 
-Status: in force. All three clients copy unanswered events to a folder, and a group remembers their sessions for 25 hours. [Python and Node](spool-in-python-and-node.md) have their own entry.
+Status: in force, but for the lease and most of its limits, which [locks replaced](spool-ownership.md). All three clients copy unanswered events to a folder, and a group remembers their sessions for 25 hours. [Python and Node](spool-in-python-and-node.md) have their own entry.
 
 ## The problem
 
