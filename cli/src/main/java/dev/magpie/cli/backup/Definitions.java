@@ -78,8 +78,8 @@ record Definitions(List<String> displaced, List<String> failures) {
     return conditionsOf(one).equals(conditionsOf(other))
         && (one.objective() != null && other.objective() != null
             ? one.objective().underUs() == other.objective().underUs()
-            : Set.copyOf(one.by()).equals(Set.copyOf(other.by()))
-                && Set.copyOf(one.merchants()).equals(Set.copyOf(other.merchants())));
+            : (Set.copyOf(one.by()).equals(Set.copyOf(other.by()))
+                && Set.copyOf(one.merchants()).equals(Set.copyOf(other.merchants()))));
   }
 
   private static Map<String, Set<String>> conditionsOf(ViewDefinition definition) {

@@ -35,6 +35,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore gives back, and what it says where it cannot. */
 class RestoreCommandTest extends MemoryClusters {
@@ -210,6 +211,16 @@ class RestoreCommandTest extends MemoryClusters {
   @Test
   void theSharedHourIsRestoredIfTheOldClusterWasIdleForTheRestOfIt() throws Exception {
     backUpOnlyADayAfter(0);
+
+    assertSharedHourIsRestored();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a day, a busy cluster has the shared hour only as one summary",
+      withExceptions = IllegalArgumentException.class)
+  void aBusySharedHourIsRestoredThoughTheFirstBackupCameADayLater() throws Exception {
+    backUpOnlyADayAfter(7);
 
     assertSharedHourIsRestored();
   }
