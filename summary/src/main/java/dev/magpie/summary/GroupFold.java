@@ -74,6 +74,28 @@ public final class GroupFold {
         events * (1 + LatencyRecorder.CELL_BYTES / LatencyRecorder.VALUES_BEFORE_CELLS));
   }
 
+  /**
+   * How many of its regions have asked for cells, and the fewest values with which another could.
+   */
+  public record CellOutlook(long asked, long valuesToNext) {
+    public static final CellOutlook UNKNOWN = new CellOutlook(Integer.MAX_VALUE, 1);
+
+    /** The most regions that can have asked after so many more values. */
+    public long regionsAfter(long values) {
+      return asked + values / valuesToNext;
+    }
+  }
+
+  public CellOutlook cellOutlook() {
+    long fullest =
+        shared.values().stream()
+            .mapToLong(LatencyRecorder::count)
+            .filter(count -> count <= LatencyRecorder.VALUES_BEFORE_CELLS)
+            .max()
+            .orElse(0);
+    return new CellOutlook(regionsWithCells, LatencyRecorder.VALUES_BEFORE_CELLS + 1 - fullest);
+  }
+
   /** A group of few shards has little memory. */
   private static int mostWithCells(int shards) {
     return Math.min(MAX_REGIONS_WITH_CELLS, 2 * shards);

@@ -5,6 +5,7 @@ import dev.magpie.protocol.CodedEvents;
 import dev.magpie.protocol.Names;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.GroupFold;
+import dev.magpie.summary.GroupFold.CellOutlook;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterTable;
@@ -134,6 +135,10 @@ public final class WindowCharge {
   private long latencyBytes;
   private long sources;
   private long bytes;
+  // As of the last measuring. With thousands of regions, none may ever have enough values for
+  // cells.
+  private CellOutlook cells = CellOutlook.UNKNOWN;
+  private long eventsAfterOutlook;
 
   WindowCharge(int shards) {
     this.shards = shards;
@@ -181,7 +186,10 @@ public final class WindowCharge {
         + (sources + Long.signum(growth.events())) * SourceRoll.BYTES_EACH
         + suspectBytesWith(growth, regionCount)
         + latencyBytes
-        + GroupFold.maxCellBytes(shards, events + growth.events(), regionCount)
+        + GroupFold.maxCellBytes(
+            shards,
+            events + growth.events(),
+            Math.min(regionCount, cells.regionsAfter(eventsAfterOutlook + growth.events())))
         + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
         + Math.min(
             (events + growth.events()) * UNPACKED_VALUE_BYTES,
@@ -202,6 +210,7 @@ public final class WindowCharge {
       regions.addAll(growth.regions());
     }
     events += growth.events();
+    eventsAfterOutlook += growth.events();
     keyBytes += growth.keyBytes();
     slowBytes += growth.slowBytes();
     failedBytes += growth.failedBytes();
@@ -237,6 +246,11 @@ public final class WindowCharge {
     spareNameBytes =
         usedRegions.stream().mapToLong(name -> 4L * (Names.MAX_BYTES - name.length())).sum();
     events = Math.min(events, recordedEvents + coming);
+    CellOutlook seenCells = fold.cellOutlook();
+    if (seenCells.regionsAfter(coming) <= cells.regionsAfter(eventsAfterOutlook)) {
+      cells = seenCells;
+      eventsAfterOutlook = coming;
+    }
     sources = Math.min(sources, seenSources + coming);
     keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, maxListBytes));
     sourceBytes =

@@ -91,6 +91,18 @@ class AdmissionTest {
         heapMb, nodes, groups, regions, peak / 1e6, group.memory.allowance() / 1e6);
   }
 
+  /** No region has enough values for cells. Release 0.5.0, which had none, took 2,665,500. */
+  @Test
+  void oneSourceOverThousandsOfRegionsIsNotChargedForCells() {
+    Group group = new Group(2048, 1);
+    nowMs = 1000;
+    for (int events = 0; events < 2_665_500; events += 500) {
+      assertThat(group.trySave(batchOf(SOURCES.get(0), 500, i -> ordinary(4000))))
+          .as("after %d", events)
+          .isTrue();
+    }
+  }
+
   @Test
   void aSourceThatFillsTheGroupIsRefusedAndOthersAreNot() {
     Group group = new Group(512, 3);
