@@ -52,5 +52,8 @@ public final class Version {
   /** A restore's plan may name lost windows before its first piece, and a backup carries marks. */
   public static final int RESTORED_PAST_SINCE = 12;
 
+  /** Seals, parts and summaries say which sources were behind, and which were sampled. */
+  public static final int BLAME_SINCE = 12;
+
   private Version() {}
 }

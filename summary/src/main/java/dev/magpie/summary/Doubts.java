@@ -5,13 +5,15 @@ import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
  * Counts the events that may tell of the same request as another one. Any of them may have to be
- * taken out, and every bound must hold then too. Immutable.
+ * taken out, and every bound must hold then too. It also says who is to {@link Blame} for the
+ * doubts that no count bounds. Immutable.
  */
 public final class Doubts {
   public static final Doubts NONE = new Doubts();
@@ -56,17 +58,23 @@ public final class Doubts {
       soFar.among(kind).add(region, merchant, source);
     }
 
+    public void addSampled(String source, long events) {
+      soFar = soFar.blaming(soFar.sampled.plus(Blame.of(events, List.of(source))), Blame.NONE);
+    }
+
     public Doubts summarize() {
       return sum(List.of(soFar));
     }
 
     void writeTo(WireWriter out) {
-      out.writeFlag(soFar.total() > 0);
+      out.writeVarint(soFar.blamesAny() ? 2 : Long.signum(soFar.total()));
       soFar.writeTo(out);
     }
 
     void load(WireReader in) {
-      soFar = in.readFlag() ? readFrom(in) : new Doubts();
+      int sections = in.readInt("the sections of the doubts", 0, 2);
+      soFar = sections == 0 ? new Doubts() : readCounts(in);
+      soFar = sections == 2 ? soFar.readBlame(in) : soFar;
     }
   }
 
@@ -75,15 +83,21 @@ public final class Doubts {
   private final Counts regions;
   private final Counts merchants;
   private final Counts sources;
+  private final Blame sampled;
+  private final Blame behind;
 
   private Doubts() {
     this(
         IntStream.range(0, 9)
             .mapToObj(i -> new Counts(i % 3 == 0 ? Integer.MAX_VALUE : NAMED))
-            .toList());
+            .toList(),
+        Blame.NONE,
+        Blame.NONE);
   }
 
-  private Doubts(List<Counts> all) {
+  private Doubts(List<Counts> all, Blame sampled, Blame behind) {
+    this.sampled = sampled;
+    this.behind = behind;
     this.all = all;
     regions = all.get(0);
     merchants = all.get(1);
@@ -99,7 +113,7 @@ public final class Doubts {
   /** A view of those that are of this kind, only to be asked. A query does not count them. */
   public Doubts among(Kind kind) {
     int from = kind == Kind.FAILED ? 3 : 6;
-    return new Doubts(all.subList(from, from + 3));
+    return new Doubts(all.subList(from, from + 3), Blame.NONE, Blame.NONE);
   }
 
   /** The parts must have no event in common. */
@@ -111,7 +125,40 @@ public final class Doubts {
         sum.all.get(i).dropped += part.all.get(i).dropped;
       }
     }
-    return sum.total() == 0 ? NONE : sum;
+    sum =
+        sum.blaming(
+            parts.stream().map(Doubts::sampled).reduce(Blame.NONE, Blame::plus),
+            parts.stream().map(Doubts::behind).reduce(Blame.NONE, Blame::plus));
+    return sum.isNothing() ? NONE : sum;
+  }
+
+  /** For sampled spans. */
+  public Blame sampled() {
+    return sampled;
+  }
+
+  /**
+   * In a window's part, for the events that are owed. In a range, for the windows that are cut
+   * short.
+   */
+  public Blame behind() {
+    return behind;
+  }
+
+  public Doubts withBehind(Blame other) {
+    return other.equals(behind) ? this : blaming(sampled, other);
+  }
+
+  private Doubts blaming(Blame forSampled, Blame forBehind) {
+    return new Doubts(all, forSampled, forBehind);
+  }
+
+  private boolean blamesAny() {
+    return sampled.count() > 0 || behind.count() > 0;
+  }
+
+  private boolean isNothing() {
+    return total() == 0 && !blamesAny();
   }
 
   /** Exact. */
@@ -139,16 +186,28 @@ public final class Doubts {
     return Math.max(0, events - sources.atMost(source));
   }
 
-  public long heapBytes() {
-    return all.stream()
-        .flatMap(counts -> counts.byName.keySet().stream())
-        .mapToLong(name -> 200 + 2L * name.length())
-        .sum();
+  /** At most so many are of these sources. No source stands for all. */
+  public long mostOfSources(Set<String> names) {
+    return names.isEmpty()
+        ? total()
+        : Math.min(total(), names.stream().mapToLong(sources::atMost).sum());
   }
 
-  /** It must come last. Without a doubt it writes nothing, which is what format 9 has. */
+  public long heapBytes() {
+    return sampled.heapBytes()
+        + behind.heapBytes()
+        + all.stream()
+            .flatMap(counts -> counts.byName.keySet().stream())
+            .mapToLong(name -> 200 + 2L * name.length())
+            .sum();
+  }
+
+  /**
+   * It must come last. Without a doubt it writes nothing, which is what format 9 has. Blame comes
+   * only from format 12 on.
+   */
   public void writeTo(WireWriter out) {
-    for (Counts counts : total() == 0 ? List.<Counts>of() : all) {
+    for (Counts counts : isNothing() ? List.<Counts>of() : all) {
       out.writeVarint(counts.dropped);
       out.writeVarint(counts.byName.size());
       counts.byName.forEach(
@@ -157,12 +216,25 @@ public final class Doubts {
             out.writeVarint(count);
           });
     }
+    if (blamesAny()) {
+      sampled.writeTo(out);
+      behind.writeTo(out);
+    }
   }
 
   public static Doubts readFrom(WireReader in) {
     if (in.remaining() == 0) {
       return NONE;
     }
+    Doubts counts = readCounts(in);
+    return in.remaining() == 0 ? counts : counts.readBlame(in);
+  }
+
+  private Doubts readBlame(WireReader in) {
+    return blaming(Blame.readFrom(in), Blame.readFrom(in));
+  }
+
+  private static Doubts readCounts(WireReader in) {
     Doubts doubts = new Doubts();
     for (Counts counts : doubts.all) {
       counts.dropped = in.readLong("the doubts of other names", 0, Long.MAX_VALUE);

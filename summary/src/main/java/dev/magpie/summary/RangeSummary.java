@@ -13,6 +13,7 @@ import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -251,16 +252,17 @@ public final class RangeSummary {
       throw new IllegalArgumentException("no window would be left of " + this);
     }
     long last = Math.min(to, end - 1);
+    List<Run> marks = within(cutShort, from, last);
     return new RangeSummary(
         from,
         last,
         gaps.stream().filter(gap -> gap.from <= last).map(gap -> gap.within(from, last)).toList(),
-        within(cutShort, from, last),
+        marks,
         events,
         redated,
         sampled,
         failures,
-        doubts,
+        marks.equals(cutShort) ? doubts : doubts.withBehind(Blame.NONE),
         limits,
         late,
         folds,
@@ -312,6 +314,12 @@ public final class RangeSummary {
 
   /** The same, with all its windows marked as closed before their events had come. */
   public RangeSummary asCutShort() {
+    return asCutShort(Blame.NONE);
+  }
+
+  /** Likewise, if only these sources had events still to come. */
+  public RangeSummary asCutShort(Blame behind) {
+    Doubts blamed = doubts.withBehind(behind.count() == 0 ? behind : behind.ofCount(to + 1 - from));
     return new RangeSummary(
         from,
         to,
@@ -321,12 +329,23 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
-        doubts,
+        blamed,
         limits,
         late,
         folds,
         counters,
         latencies);
+  }
+
+  /** Those of {@link #cutShort} that may lack events of these sources. No source stands for all. */
+  public List<Run> cutShortFor(Set<String> sources) {
+    long windows = cutShort.stream().mapToLong(run -> run.to + 1 - run.from).sum();
+    return !sources.isEmpty() && doubts.behind().clears(sources, windows) ? List.of() : cutShort;
+  }
+
+  /** Likewise, at most so many of their events are {@link #sampled}. */
+  public long sampledFor(Set<String> sources) {
+    return !sources.isEmpty() && doubts.sampled().clears(sources, sampled) ? 0 : sampled;
   }
 
   /** The same, with so many of its events noted as sampled spans, as failed, and as doubtful. */

@@ -412,6 +412,9 @@ final class Model {
     long ownersTimeMs = in.signed();
     in.unsigned(); // For how long senders may still catch up, which only guides the next owner.
     skipShortfalls(in);
+    if (version > 7) {
+      in.sized(); // The sources that are to blame for them.
+    }
     for (long numbers = kind == 0 ? 3 * in.unsigned() : 0; numbers > 0; numbers--) {
       in.unsigned(); // Limits for slow events. A result is judged by those that it states itself.
     }

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.group.closing.AnnouncedBatches.Announcement;
 import dev.magpie.server.group.closing.RefusalReports.Refusals;
@@ -19,7 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Gathers the faults that a group learns of, and lists at each seal the senders that have not
@@ -175,12 +178,17 @@ public final class Shortfalls {
           Shortfalls::join);
     }
     NavigableMap<Long, Totals> added = new TreeMap<>();
+    Set<String> debtors = new TreeSet<>();
     long end = Math.min(below, oldestOpen + DISTINCT_WINDOWS);
     for (long window = oldestOpen; window < end; window++) {
       long judged = window == end - 1 ? below - 1 : window;
       double events = mayLackUnheardSenders(window, laggards) ? Totals.LEAST_OWED : 0;
+      if (events > 0) {
+        debtors.add(SenderRoster.OTHERS);
+      }
       for (Map.Entry<String, Double> owed : owedTo(judged).entrySet()) {
         events += owed.getValue();
+        debtors.add(owed.getKey());
         Source source = new Source(owed.getKey(), true, Math.round(owed.getValue()));
         sources.merge(
             owed.getKey(),
@@ -200,9 +208,10 @@ public final class Shortfalls {
     sources.values().forEach(one -> added.merge(one.from(), new Totals(1, 0, 0), Totals::plus));
     added.values().removeIf(Totals.NONE::equals);
     return SourcesBehind.of(
-        added,
-        List.copyOf(sources.values()),
-        interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)));
+            added,
+            List.copyOf(sources.values()),
+            interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)))
+        .owedBy(state.format() >= Version.BLAME_SINCE ? debtors : Set.of());
   }
 
   /**

@@ -106,7 +106,7 @@ public record GroupEntry(
     if (format >= Version.CATCH_UP_SINCE) {
       out.unsigned(catchUpMs);
     }
-    behind.writeTo(out);
+    behind.writeTo(out, format);
     if (kind == Kind.BATCHES) {
       limits.writeTo(out, open.oldest());
     }
@@ -160,7 +160,7 @@ public record GroupEntry(
         Stamp.readFrom(in),
         in.signed(),
         format >= Version.CATCH_UP_SINCE ? in.unsigned() : 0,
-        SourcesBehind.readFrom(in, version == OLDEST_VERSION),
+        SourcesBehind.readFrom(in, format, version == OLDEST_VERSION),
         version == OLDEST_VERSION || kind != Kind.BATCHES
             ? NewLimits.NONE
             : NewLimits.readFrom(in, open.oldest()),

@@ -6,15 +6,20 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.group.entry.Shortfall.Source;
 import dev.magpie.server.group.entry.Shortfall.Totals;
+import dev.magpie.summary.Blame;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -25,11 +30,13 @@ import java.util.stream.Stream;
  * @param steps each holds from its window up to the next one's. Before the first nobody is behind
  * @param named in order, the sources that are among the largest in some window
  * @param interrupted ranges that include their first window, and not their last
+ * @param owing the sources that owe events to any of the windows, from format 12 on
  */
 public record SourcesBehind(
-    NavigableMap<Long, Totals> steps, List<Named> named, RangeSet<Long> interrupted) {
+    NavigableMap<Long, Totals> steps, List<Named> named, RangeSet<Long> interrupted, Blame owing) {
   public static final SourcesBehind NONE =
-      new SourcesBehind(Collections.emptyNavigableMap(), List.of(), ImmutableRangeSet.of());
+      new SourcesBehind(
+          Collections.emptyNavigableMap(), List.of(), ImmutableRangeSet.of(), Blame.NONE);
 
   /** Senders choose their watermarks, and so could make every source the largest of some window. */
   private static final int MAX_NAMED = 100;
@@ -59,7 +66,17 @@ public record SourcesBehind(
         named.add(next);
       }
     }
-    return new SourcesBehind(steps, named, interrupted);
+    return new SourcesBehind(steps, named, interrupted, Blame.NONE);
+  }
+
+  /** The empty name stands for senders that nobody knows. */
+  public SourcesBehind owedBy(Set<String> sources) {
+    return new SourcesBehind(steps, named, interrupted, Blame.of(sources.size(), sources));
+  }
+
+  /** It counts the events that are owed. */
+  public Blame owingAt(long window) {
+    return owing.count() == 0 ? owing : owing.ofCount(at(window).totals().owedEvents());
   }
 
   public Shortfall at(long window) {
@@ -78,7 +95,7 @@ public record SourcesBehind(
         .toList();
   }
 
-  void writeTo(ByteSink out) {
+  void writeTo(ByteSink out, int format) {
     out.unsigned(steps.size());
     steps.forEach((window, totals) -> totals.writeTo(out.signed(window)));
     out.unsigned(named.size());
@@ -90,16 +107,25 @@ public record SourcesBehind(
     for (Range<Long> windows : interrupted.asRanges()) {
       out.signed(windows.lowerEndpoint()).signed(windows.upperEndpoint());
     }
+    if (format >= Version.BLAME_SINCE) {
+      out.sized(owing.count() == 0 ? new byte[0] : bytesOf(owing));
+    }
+  }
+
+  private static byte[] bytesOf(Blame blame) {
+    WireWriter out = new WireWriter();
+    blame.writeTo(out);
+    return out.toByteArray();
   }
 
   /** The entries of 0.3 have only the counts of sources. */
-  static SourcesBehind readFrom(ByteSource in, boolean onlyCounts) {
+  static SourcesBehind readFrom(ByteSource in, int format, boolean onlyCounts) {
     NavigableMap<Long, Totals> steps = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       steps.put(in.signed(), onlyCounts ? new Totals(in.unsigned(), 0, 0) : Totals.readFrom(in));
     }
     if (onlyCounts) {
-      return new SourcesBehind(steps, NONE.named, NONE.interrupted);
+      return new SourcesBehind(steps, NONE.named, NONE.interrupted, Blame.NONE);
     }
     List<Named> named =
         Stream.generate(() -> new Named(Source.readFrom(in), in.signed()))
@@ -109,6 +135,11 @@ public record SourcesBehind(
     for (int left = in.count(); left > 0; left--) {
       interrupted.add(Range.closedOpen(in.signed(), in.signed()));
     }
-    return new SourcesBehind(steps, named, interrupted);
+    byte[] blame = format >= Version.BLAME_SINCE ? in.sized() : new byte[0];
+    return new SourcesBehind(
+        steps,
+        named,
+        interrupted,
+        blame.length == 0 ? Blame.NONE : Blame.readFrom(new WireReader(blame)));
   }
 }

@@ -635,7 +635,7 @@ public final class GroupState {
         Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
     Map.Entry<Long, SourcesBehind> seal = seals.higherEntry(window);
     if (seal != null) {
-      recorder.sources().noteBehind(seal.getValue().at(window));
+      recorder.sources().noteBehind(seal.getValue(), window);
     }
     return recorder;
   }

@@ -294,7 +294,7 @@ public final class SealedParts {
     }
     if (gap.contains(window)) {
       WindowRecorder empty = state.newRecorder(window);
-      empty.sources().noteBehind(gap.behind().at(window));
+      empty.sources().noteBehind(gap.behind(), window);
       return fold(empty).thenApply(part -> new Rebuilt(part, gap));
     }
     return replayWithLease(window, rebuild.end(), rebuild.wanted());
@@ -357,7 +357,7 @@ public final class SealedParts {
   }
 
   private static void noteSeal(Map<Long, WindowRecorder> sealed, SourcesBehind behind) {
-    sealed.forEach((window, recorder) -> recorder.sources().noteBehind(behind.at(window)));
+    sealed.forEach((window, recorder) -> recorder.sources().noteBehind(behind, window));
   }
 
   /** Lets the later windows go if they take too much, and fails if the first alone does not fit. */

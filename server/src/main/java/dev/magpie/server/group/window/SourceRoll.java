@@ -2,6 +2,8 @@ package dev.magpie.server.group.window;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.group.entry.Shortfall;
+import dev.magpie.server.group.entry.SourcesBehind;
+import dev.magpie.summary.Blame;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.wire.WireReader;
@@ -20,6 +22,7 @@ public final class SourceRoll {
   private final Set<SourceId> own = new HashSet<>();
   private final Set<SourceId> shared = new HashSet<>();
   private Shortfall behind = Shortfall.NONE;
+  private Blame owing = Blame.NONE;
 
   SourceRoll(Layout layout) {
     this.layout = layout;
@@ -31,8 +34,9 @@ public final class SourceRoll {
   }
 
   /** Notes what the seal did not wait for any longer. */
-  public void noteBehind(Shortfall shortfall) {
-    behind = shortfall;
+  public void noteBehind(SourcesBehind seal, long window) {
+    behind = seal.at(window);
+    owing = seal.owingAt(window);
   }
 
   int size() {
@@ -63,7 +67,7 @@ public final class SourceRoll {
         redated,
         sampled,
         failures,
-        doubts,
+        doubts.withBehind(owing),
         new WindowCounts.Sources(own.size(), shared.stream().sorted().toList()),
         behind);
   }

@@ -4,6 +4,7 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.group.entry.Shortfall;
+import dev.magpie.summary.Blame;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.wire.WireReader;
@@ -69,6 +70,13 @@ public record WindowCounts(
   public WindowCounts asCutShort() {
     Shortfall any = new Shortfall(behind.totals(), behind.largest(), true);
     return new WindowCounts(redated, sampled, failures, doubts, reporting, any);
+  }
+
+  /** The sources that owe events, if nobody else can. */
+  public Blame blameForShortfall() {
+    boolean isWhole =
+        !behind.interrupted() && doubts.behind().count() == behind.totals().owedEvents();
+    return isWhole ? doubts.behind() : Blame.NONE;
   }
 
   /** The parts must have no shard in common. */

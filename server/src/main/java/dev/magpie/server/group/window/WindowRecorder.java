@@ -198,7 +198,11 @@ public final class WindowRecorder {
         shares.sample(batch, window, event -> likelyBytes(batch, row, event));
       }
       countMerchants(batch, row);
+      long sampledBefore = regions.sampled();
       Outcomes outcomes = new BatchTally(regions, batch, statedSlowUs).record(source);
+      if (regions.sampled() > sampledBefore && entry.format() >= Version.BLAME_SINCE) {
+        doubts.addSampled(source, regions.sampled() - sampledBefore);
+      }
       if (suspects.addSource(source, !layout.spansGroups(rowStart), outcomes)) {
         sources.add(source);
       }

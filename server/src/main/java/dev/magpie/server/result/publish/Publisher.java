@@ -18,6 +18,7 @@ import dev.magpie.server.result.fold.SecondRound;
 import dev.magpie.server.result.fold.SecondRound.Narrowed;
 import dev.magpie.server.result.fold.WindowCollector;
 import dev.magpie.server.retention.Ration;
+import dev.magpie.summary.Blame;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
@@ -469,7 +470,8 @@ public final class Publisher {
     if (parts.isEmpty()) {
       return store(
           usual.baseline().assessWithoutShards(Results.withoutShards(layout, settings, window)),
-          RangeSummary.withoutShards(settings, window));
+          RangeSummary.withoutShards(settings, window),
+          Blame.NONE);
     }
     WindowPart root =
         WindowPart.root(
@@ -511,13 +513,15 @@ public final class Publisher {
     long justLate = root.late().late().within(before, before).total();
     return store(
         usual.baseline().assess(result, best, root.suspects(), root.counts().doubts(), justLate),
-        summary);
+        summary,
+        root.counts().blameForShortfall());
   }
 
   /** The result and the summary must come from one root. The summary is stored meanwhile. */
-  private CompletableFuture<Prepared> store(WindowResult result, RangeSummary summary) {
+  private CompletableFuture<Prepared> store(
+      WindowResult result, RangeSummary summary, Blame behind) {
     byte[] baseline = usual.baseline().toBytes();
-    RangeSummary marked = result.cutShort() ? summary.asCutShort() : summary;
+    RangeSummary marked = result.cutShort() ? summary.asCutShort(behind) : summary;
     CompletableFuture<SummaryRef> stored =
         summaries.put(marked.withLimits(SummaryWriter.limitsIn(result)), baseline.length);
     byte[] json = Json.toBytes(result);

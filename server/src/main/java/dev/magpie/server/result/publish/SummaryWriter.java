@@ -6,6 +6,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.window.WindowCounts;
+import dev.magpie.summary.Blame;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.suspect.RangeLimits;
@@ -66,7 +67,7 @@ public final class SummaryWriter {
 
   private static RangeSummary exactly(Contribution root, WindowCounts counts) {
     return RangeSummary.of(root, counts.redated())
-        .withFlagged(counts.sampled(), counts.failures(), counts.doubts());
+        .withFlagged(counts.sampled(), counts.failures(), counts.doubts().withBehind(Blame.NONE));
   }
 
   static RangeLimits limitsIn(WindowResult result) {
