@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.magpie.cli.e2e.LossyProxy.Fate;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Slo;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import io.opentelemetry.api.trace.Span;
@@ -34,6 +36,7 @@ import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +46,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -166,6 +170,12 @@ class OpenTelemetryIT {
   void anInnerSpanIsDoubtfulAndASampledOneLeavesNoMerchantCertain() throws Exception {
     try (Rig rig = new Rig(1, 4)) {
       start(rig);
+      NodeApi node = rig.node(1).api();
+      for (String key : List.of("source", "team")) {
+        node.setSlo(
+            key,
+            new Slo(Map.of(key, Set.of("billing")), Set.of(), 1000, new BigDecimal("0.9"), 60_000));
+      }
       long first = rig.now();
       OtlpHttpSpanExporter exporter =
           OtlpHttpSpanExporter.builder()
@@ -214,6 +224,10 @@ class OpenTelemetryIT {
               "SAMPLED: 1 of the events",
               "DOUBTFUL: 2 of the events",
               "0 of the 3 listed are certain");
+      // The requests that a sampler dropped may have had any labels, but no other source.
+      String range = "from=" + first + "&to=" + last;
+      assertThat(node.slo("team", null, range).sampledEvents()).isEqualTo(1);
+      assertThat(node.slo("source", null, range).sampledEvents()).isZero();
     }
   }
 

@@ -180,7 +180,7 @@ public interface Backend {
 
   /** The same for a breakdown. */
   CompletableFuture<BreakdownAnswer> split(
-      long from, long to, BreakdownQuestion question, LatencyQuestion latencies);
+      long from, long to, BreakdownQuestion question, LatencyQuestion latencies, LongConsumer room);
 
   /** From this window on, the events are within the retention. Older ones may still be kept. */
   long oldestEvents();

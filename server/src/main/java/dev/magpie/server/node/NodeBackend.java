@@ -301,8 +301,12 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<BreakdownAnswer> split(
-      long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
-    return coreAs(Role.API).queries().split(from, to, question, latencies);
+      long from,
+      long to,
+      BreakdownQuestion question,
+      LatencyQuestion latencies,
+      LongConsumer room) {
+    return coreAs(Role.API).queries().split(from, to, question, latencies, room);
   }
 
   @Override

@@ -300,7 +300,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public CompletableFuture<BreakdownAnswer> split(
-      long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
+      long from,
+      long to,
+      BreakdownQuestion question,
+      LatencyQuestion latencies,
+      LongConsumer room) {
     throw Refusal.unavailable("it has no logs to scan");
   }
 

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
@@ -24,11 +28,14 @@ import dev.magpie.server.history.rollup.Step;
 import dev.magpie.server.ingest.credit.Claim;
 import dev.magpie.server.ingest.credit.Credit;
 import dev.magpie.server.ingest.credit.Credits;
+import dev.magpie.server.node.Core;
 import dev.magpie.server.sim.Model.Published;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -393,6 +400,39 @@ class CutShortScenariosTest {
 
     assertThat(results).extracting(WindowResult::cutShort).containsExactly(marks, marks);
     assertThat(results).allMatch(one -> one.events() > 4000);
+  }
+
+  @Test
+  void aFalseBacklogMarksNoAnswerThatLeavesItsSourceOut() {
+    IntStream.range(0, 4).forEach(i -> fleet.add(8, true));
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    long window = layout.windowOf(world.scheduler.timeOfDayMs());
+    for (int i = 0; i < 100; i++) {
+      Source liar = new Source(world, "liar-" + i, "s", 0);
+      liar.sendWatermarks(0);
+      liar.stateBacklog(2_000_000_000);
+      liar.send(List.of(new Event(liar.clockMs(), "m", "eu", 1)));
+    }
+    assertThat(results(3 * WINDOW_MS)).isNotEmpty().allMatch(WindowResult::cutShort);
+
+    Core core = requireNonNull(world.hosts.get(0).core());
+    for (String source : List.of("shop", "liar-77")) {
+      Map<String, Set<String>> where = Map.of(Conditions.SOURCE, Set.of(source));
+      CompletableFuture<RangeFacts.Stepped> facts =
+          core.rollups().facts(window, window + 1, Step.WHOLE, "", where);
+      CompletableFuture<QueryAnswer> query =
+          core.queries()
+              .ask(
+                  window,
+                  window + 1,
+                  new EventFilter(null, null, source, null, null),
+                  LatencyQuestion.USUAL);
+      world.await("both are answered", 5000, () -> facts.isDone() && query.isDone());
+
+      assertThat(facts.join().whole().provesBounds()).isEqualTo(source.equals("shop"));
+      assertThat(query.join().cutShort().isEmpty()).isEqualTo(source.equals("shop"));
+    }
   }
 
   /** Until its events come, a false watermark looks like a true one. */

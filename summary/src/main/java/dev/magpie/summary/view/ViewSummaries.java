@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -200,6 +201,24 @@ public final class ViewSummaries {
   /** Whether it has no shard of any window for this view. */
   public boolean lacksWholly(View view) {
     return find(view).isEmpty();
+  }
+
+  /** What it takes to answer from this view, with so many quantiles in each row. */
+  public DecodedSize decodedSize(View view, int quantiles) {
+    return find(view).map(summary -> summary.decodedSize(quantiles)).orElse(new DecodedSize(0));
+  }
+
+  /** The most that {@link #merge(List)} decodes at once, for parts that have one view. */
+  public static long bytesToMerge(List<ViewSummaries> parts) {
+    LongSummaryStatistics bytes =
+        parts.stream()
+            .flatMap(part -> part.views.stream())
+            .mapToLong(view -> view.decodedSize(0).ofTallies())
+            .summaryStatistics();
+    // A part is copied into the sum, which is cut only afterwards.
+    return bytes.getCount() < 2
+        ? 0
+        : Math.min(bytes.getSum(), ViewRecorder.AMPLE_BYTES + bytes.getMax()) + bytes.getMax();
   }
 
   /** The part of its bytes that a merge decodes. */

@@ -77,6 +77,10 @@ record ViewSummary(long id, int rows, int width, Coverage coverage, byte[] talli
     return TALLIES.unwrap(tallies, in -> Tally.readFrom(in, width));
   }
 
+  DecodedSize decodedSize(int quantiles) {
+    return TALLIES.unwrap(tallies, in -> new DecodedSize(quantiles).read(in, width, Tally.ROOT));
+  }
+
   long heapBytes() {
     return 128 + coverage.heapBytes() + tallies.length;
   }

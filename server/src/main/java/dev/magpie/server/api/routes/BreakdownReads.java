@@ -65,6 +65,7 @@ final class BreakdownReads {
         workers,
         scans ->
             read.choose(
+                scans.room,
                 viewed -> completedFuture(viewed.answer(read.question.top())),
                 () ->
                     scans.run(
@@ -73,7 +74,8 @@ final class BreakdownReads {
                                 read.range.from(),
                                 read.range.to(),
                                 read.question,
-                                read.latencies))));
+                                read.latencies,
+                                scans.room))));
   }
 
   CompletableFuture<Response> series(Request request) {
@@ -83,7 +85,10 @@ final class BreakdownReads {
         request,
         workers,
         scans ->
-            read.choose(viewed -> read.seriesOf(viewed, step), () -> read.seriesOf(scans, step)));
+            read.choose(
+                scans.room,
+                viewed -> read.seriesOf(viewed, step, scans.room),
+                () -> read.seriesOf(scans, step)));
   }
 
   CompletableFuture<Response> keys(Request request) {
@@ -91,7 +96,14 @@ final class BreakdownReads {
     return backend
         .views()
         .summaryOf(range.from(), range.to(), List.of(View.LABELS))
-        .thenApplyAsync(kept -> Response.json(Map.of("keys", kept.labelKeys())), workers);
+        .thenApplyAsync(
+            kept -> {
+              try (AnswerRoom room = new AnswerRoom(backend::loans, request.grant().token())) {
+                room.accept(kept.decodedSize(View.LABELS, 0).ofTallies());
+                return Response.json(Map.of("keys", kept.labelKeys()));
+              }
+            },
+            workers);
   }
 
   private final class Read {
@@ -123,10 +135,12 @@ final class BreakdownReads {
     }
 
     <T extends RangeAnswer> CompletableFuture<T> choose(
-        Function<Viewed, CompletableFuture<T>> fromView, Supplier<CompletableFuture<T>> scan) {
+        AnswerRoom room,
+        Function<Viewed, CompletableFuture<T>> fromView,
+        Supplier<CompletableFuture<T>> scan) {
       boolean mayScan = request.grant().mayReplay() && named == null;
       return ranges
-          .fairly(request, this::bestView)
+          .fairly(request, () -> bestView(room))
           .thenCompose(
               best -> {
                 if (best.isEmpty() && !mayScan) {
@@ -155,21 +169,21 @@ final class BreakdownReads {
               });
     }
 
-    private CompletableFuture<RangeFacts.Stepped> facts(Step least) {
-      return backend.rollups().facts(range.from(), range.to(), least, "");
+    private CompletableFuture<RangeFacts.Stepped> facts(Step least, Selection asked) {
+      return backend.rollups().facts(range.from(), range.to(), least, "", asked.where());
     }
 
     /** A view's counts are true under any definitions, but a name means the present one. */
-    private CompletableFuture<Optional<Viewed>> bestView() {
+    private CompletableFuture<Optional<Viewed>> bestView(AnswerRoom room) {
       if (!question.mayUseView()) {
         return completedFuture(Optional.empty());
       }
       ViewCatalog catalog = backend.views().catalog();
       return (named == null ? catalog.list() : catalog.confirmed())
-          .thenComposeAsync(this::bestAmong, workers);
+          .thenComposeAsync(all -> bestAmong(all, room), workers);
     }
 
-    private CompletableFuture<Optional<Viewed>> bestAmong(List<Defined> all) {
+    private CompletableFuture<Optional<Viewed>> bestAmong(List<Defined> all, AnswerRoom room) {
       List<Source> sources = new ArrayList<>(List.of(Source.BUILT_IN));
       all.forEach(
           one ->
@@ -184,12 +198,12 @@ final class BreakdownReads {
         return completedFuture(Optional.empty());
       }
 
-      CompletableFuture<RangeFacts.Stepped> facts = facts(Step.WHOLE);
+      CompletableFuture<RangeFacts.Stepped> facts = facts(Step.WHOLE, asked);
       return facts
           .thenCompose(
               found -> summaryOf(found.points(), sources.stream().map(Source::view).toList()))
           .thenCombineAsync(
-              facts, (kept, found) -> bestOf(sources, asked, found.whole(), kept), workers);
+              facts, (kept, found) -> bestOf(sources, asked, found.whole(), kept, room), workers);
     }
 
     /** The named view's own conditions, but for the keys that the question narrows. */
@@ -209,11 +223,19 @@ final class BreakdownReads {
 
     /** Among equals, the first. */
     private Optional<Viewed> bestOf(
-        List<Source> sources, Selection asked, RangeFacts facts, ViewSummaries kept) {
+        List<Source> sources,
+        Selection asked,
+        RangeFacts facts,
+        ViewSummaries kept,
+        AnswerRoom room) {
       double most = sources.stream().mapToDouble(one -> kept.windowsOf(one.view())).max().orElse(0);
       return sources.stream()
           .filter(one -> kept.windowsOf(one.view()) == most)
-          .map(one -> viewed(facts, one, asked, kept))
+          .map(
+              one -> {
+                ViewAnswers.makeRoom(room, kept, one.view(), latencies);
+                return viewed(facts, one, asked, kept);
+              })
           .min(
               Comparator.comparingLong(Viewed::width)
                   .thenComparing(one -> regionsOf(one, facts, kept).isEmpty()));
@@ -243,21 +265,22 @@ final class BreakdownReads {
     }
 
     /** It has regions only if it has them exactly, in every point. */
-    CompletableFuture<Series> seriesOf(Viewed best, Step step) {
+    CompletableFuture<Series> seriesOf(Viewed best, Step step, AnswerRoom room) {
       return ranges.fairly(
           request,
           () ->
-              facts(step)
+              facts(step, best.asked())
                   .thenCompose(
                       facts ->
-                          inTurn(facts.points(), point -> pointOf(best, point))
+                          inTurn(facts.points(), point -> pointOf(best, point, room))
                               .thenApply(points -> seriesOf(best, facts, points))));
     }
 
-    private CompletableFuture<ViewedPoint> pointOf(Viewed best, RangeFacts point) {
+    private CompletableFuture<ViewedPoint> pointOf(Viewed best, RangeFacts point, AnswerRoom room) {
       return summaryOf(List.of(point), List.of(best.source().view()))
           .thenApplyAsync(
               kept -> {
+                ViewAnswers.makeRoom(room, kept, best.source().view(), latencies);
                 Viewed all = viewed(point, best.source(), best.asked(), kept);
                 return new ViewedPoint(all, regionsOf(all, point, kept));
               },

@@ -114,7 +114,13 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
                         all.lacking(point.unexplained(all.missing(), backend.layout().shards())));
     return backend
         .rollups()
-        .facts(read.from(), judged.first, read.to(), step == null ? Step.WHOLE : step, whose)
+        .facts(
+            read.from(),
+            judged.first,
+            read.to(),
+            step == null ? Step.WHOLE : step,
+            whose,
+            view.selection().where())
         .thenCompose(
             facts ->
                 BreakdownReads.inTurn(facts.points(), count)

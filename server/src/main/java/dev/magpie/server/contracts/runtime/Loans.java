@@ -77,6 +77,11 @@ public final class Loans {
     }
   }
 
+  /** No loan can be larger. */
+  public long totalBytes() {
+    return totalBytes;
+  }
+
   public synchronized long lentBytes() {
     return drawn.stream().mapToLong(line -> line.bytes).sum();
   }
@@ -177,6 +182,12 @@ public final class Loans {
           }
           line.bytes = bytes;
         }
+      }
+    }
+
+    public void shrinkTo(long bytes) {
+      synchronized (Loans.this) {
+        line.bytes = Math.min(line.bytes, bytes);
       }
     }
 

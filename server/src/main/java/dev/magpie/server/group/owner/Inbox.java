@@ -24,8 +24,9 @@ public final class Inbox {
 
   record PendingBatch(Batch batch, CompletableFuture<OpenWindows> answer, Backlog.Place place) {
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public boolean equals(@Nullable Object other) {
-      return other instanceof PendingBatch pending && answer.equals(pending.answer);
+      return other instanceof PendingBatch pending && answer == pending.answer;
     }
 
     @Override

@@ -56,8 +56,8 @@ final class EntryTally {
   }
 
   /** Makes it a breakdown of this group's events, unless there is no list of keys. */
-  EntryTally splitBy(@Nullable List<String> by, int group) {
-    view = by == null ? null : new ViewRecorder(List.of(ViewAnswers.scanned(by)));
+  EntryTally splitBy(@Nullable List<String> by, int group, long roomBytes) {
+    view = by == null ? null : new ViewRecorder(List.of(ViewAnswers.scanned(by)), roomBytes);
     selection.requireAnyOf(Objects.requireNonNullElse(by, List.of()));
     shards = ShardSet.range(layout.firstShardOf(group), layout.firstShardOf(group + 1));
     return this;

@@ -4,11 +4,13 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.magpie.server.Context;
 import dev.magpie.summary.Stage;
 import dev.magpie.summary.view.Scanned;
+import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /** Collects the parts of one query, and folds them in bounded memory. Thread-safe. */
 final class PartFold {
@@ -18,13 +20,16 @@ final class PartFold {
   private final Context context;
   private final Executor inTurn;
   private final QueryMemory memory;
+  private final LongConsumer room;
 
   // These belong to that executor.
   private final List<Held> parts = new ArrayList<>();
   private final QueryMemory.Charge charge;
   private boolean closed;
 
-  PartFold(Context context, Executor threads, QueryMemory memory) {
+  /** {@code room} is told what the views will take once they are decoded, and may refuse. */
+  PartFold(Context context, Executor threads, QueryMemory memory, LongConsumer room) {
+    this.room = room;
     this.memory = memory;
     this.context = context;
     this.inTurn = MoreExecutors.newSequentialExecutor(threads);
@@ -74,6 +79,7 @@ final class PartFold {
   private Scanned fold(Stage stage) {
     parts.sort(Comparator.comparingInt(Held::group).thenComparingLong(Held::window));
     List<Scanned> all = parts.stream().map(Held::summary).toList();
+    room.accept(ViewSummaries.bytesToMerge(all.stream().map(Scanned::view).toList()));
     parts.clear();
     return Scanned.fold(all, context.foldSettings(), stage);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.BreakdownQuestion;
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.RangeFacts;
@@ -19,11 +20,13 @@ import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.RedatedWindows;
 import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.rollup.Step;
 import dev.magpie.server.history.rollup.WindowRuns;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.server.result.publish.Results;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.RangeSummary.Run;
 import dev.magpie.summary.WindowTally;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
@@ -34,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries over the saved events, and scans for those of other nodes. Thread-safe. */
@@ -54,6 +58,7 @@ public final class Queries {
       long to,
       EventFilter filter,
       @Nullable List<String> by,
+      LongConsumer room,
       BiFunction<QueryRun.Covered, Scanned, T> toAnswer,
       CompletableFuture<T> answer) {}
 
@@ -100,12 +105,17 @@ public final class Queries {
         to,
         filter,
         null,
+        noViews -> {},
         (covered, root) -> answerOf(covered, filter, root.summary(), latencies));
   }
 
-  /** The same for a breakdown. */
+  /** The same for a breakdown. {@code room} is told what its rows will take, and may refuse. */
   public CompletableFuture<BreakdownAnswer> split(
-      long from, long to, BreakdownQuestion question, LatencyQuestion latencies) {
+      long from,
+      long to,
+      BreakdownQuestion question,
+      LatencyQuestion latencies,
+      LongConsumer room) {
     SplitRun.Scanner scanner =
         (filter, by) ->
             ask(
@@ -113,9 +123,11 @@ public final class Queries {
                 to,
                 filter,
                 by,
+                room,
                 (covered, root) ->
                     new SplitRun.Found(factsOf(covered, filter, root.summary()), root));
-    return new SplitRun(question, latencies, scanner, threads, new CompletableFuture<>()).start();
+    return new SplitRun(question, latencies, scanner, room, threads, new CompletableFuture<>())
+        .start();
   }
 
   private <T> CompletableFuture<T> ask(
@@ -123,6 +135,7 @@ public final class Queries {
       long to,
       EventFilter filter,
       @Nullable List<String> by,
+      LongConsumer room,
       BiFunction<QueryRun.Covered, Scanned, T> toAnswer) {
     WindowRuns.checkStart(from, context.layout());
     Loans.Loan loan = foldLine.draw();
@@ -131,7 +144,7 @@ public final class Queries {
       throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
     }
     CompletableFuture<T> answer = new CompletableFuture<>();
-    Query<T> query = new Query<>(from, to, filter, by, toAnswer, answer);
+    Query<T> query = new Query<>(from, to, filter, by, room, toAnswer, answer);
     answer.whenComplete(
         (value, failure) -> {
           running.release();
@@ -160,7 +173,7 @@ public final class Queries {
 
   private <T> CompletableFuture<T> run(
       Query<T> query, RedatedWindows redated, long first, long latest, int runsLeft) {
-    PartFold fold = new PartFold(context, threads, foldMemory);
+    PartFold fold = new PartFold(context, threads, foldMemory, query.room);
     CompletableFuture<Void> ended = new CompletableFuture<>();
     ended.thenRun(fold::close);
     query.answer.whenComplete((value, failure) -> ended.complete(null));
@@ -175,7 +188,7 @@ public final class Queries {
             fold,
             ended::isDone,
             runsLeft > 1)
-        .scan(first, latest)
+        .scan(first, latest, marked -> concerning(query.filter, marked))
         .thenCompose(
             covered ->
                 fold.root().thenApplyAsync(root -> query.toAnswer.apply(covered, root), threads))
@@ -191,7 +204,7 @@ public final class Queries {
 
   /** See {@link QueryRun#lateEventsIn}. They may be of any time. */
   CompletableFuture<WindowTally> lateEventsIn(RangeSummary.Gap gap) {
-    PartFold fold = new PartFold(context, threads, foldMemory);
+    PartFold fold = new PartFold(context, threads, foldMemory, noViews -> {});
     CompletableFuture<WindowTally> found = new CompletableFuture<>();
     found.whenComplete((late, failure) -> fold.close());
     Rollup.Windows anyTime = new Rollup.Windows(Long.MIN_VALUE, gap.to());
@@ -212,6 +225,23 @@ public final class Queries {
         found::complete,
         found::completeExceptionally);
     return found;
+  }
+
+  /** Only the summaries say which sources a mark is owed to. Without them, every mark stays. */
+  private CompletableFuture<List<Run>> concerning(EventFilter filter, List<Run> marked) {
+    if (marked.isEmpty() || !filter.conditions().containsKey(Conditions.SOURCE)) {
+      return completedFuture(marked);
+    }
+    long last = marked.get(marked.size() - 1).to();
+    return completedFuture(marked.get(0).from())
+        .thenCompose(first -> rollups.facts(first, last, Step.WHOLE, "", filter.conditions()))
+        .handle(
+            (facts, failure) ->
+                failure != null || !facts.whole().missing().isEmpty()
+                    ? marked
+                    : facts.whole().cutShort().stream()
+                        .flatMap(run -> RangeSummary.within(marked, run.from(), run.to()).stream())
+                        .toList());
   }
 
   private static Refusal tooSlow() {

@@ -33,7 +33,7 @@ final class QueryMemory {
       if (bytes > maxBytes) {
         throw Refusal.invalid(
             "region",
-            "or another filter is needed: a node has too little memory for so many regions and sources");
+            "or another filter is needed: a node has too little memory for so many regions, sources, rows or units");
       }
       if (usedBytes.get() > maxBytes) {
         throw Refusal.overloaded("a node's memory for queries is full; a filter would need less");

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,8 +117,10 @@ final class QueryRun {
    *
    * @param first that of a restored backup, whose events count as expired, or else the cluster's
    *     own
+   * @param concerning gives those of some marked windows that may lack events of the filter
    */
-  CompletableFuture<Covered> scan(long first, long latest) {
+  CompletableFuture<Covered> scan(
+      long first, long latest, Function<List<Run>, CompletableFuture<List<Run>>> concerning) {
     long from = range.from();
     long to = range.to();
     WindowRuns published = WindowRuns.of(from, to, first, context.firstWindow(), latest);
@@ -139,7 +142,8 @@ final class QueryRun {
                   CutShortWindows.in(span, feed, loop, context.compute(), hasEnded);
               return scanned
                   .thenCompose(done -> cutShort)
-                  .thenApply(read -> covered(span, read.runs(seals)));
+                  .thenCompose(read -> concerning.apply(read.runs(seals)))
+                  .thenApplyAsync(marked -> covered(span, marked), loop);
             });
   }
 

@@ -17,6 +17,7 @@ import dev.magpie.server.contracts.runtime.Throttle;
 import dev.magpie.server.group.owner.GroupRequests;
 import dev.magpie.server.history.replay.WindowEntries;
 import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.view.ViewRecorder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,7 @@ final class Scans {
   private final Executor threads;
   private final Throttle turns;
   private final QueryMemory memory;
+  private final long viewBytes;
   private final Loans.Line line;
   private final Map<Scan, Job> jobs = new HashMap<>();
 
@@ -106,6 +108,8 @@ final class Scans {
         (int) Math.max(1, Math.min(2L * threads.count(), bytes * 3 / 5 / FIXED_BYTES_PER_SCAN));
     long tallyBytes = Math.max(Queries.MIN_BYTES, bytes - atOnce * FIXED_BYTES_PER_SCAN);
     this.memory = new QueryMemory(tallyBytes);
+    // A scan is judged only between two reads. This keeps it from running far over meanwhile.
+    this.viewBytes = Math.min(ViewRecorder.AMPLE_BYTES, tallyBytes * 3 / 2);
     this.line = loans.line(tallyBytes + atOnce * FIXED_BYTES_PER_SCAN, loop);
     this.turns = new Throttle(atOnce, MAX_JOBS, "the nodes are busy with other queries", loop);
   }
@@ -188,7 +192,7 @@ final class Scans {
                     context.foldSettings(),
                     Objects.requireNonNullElse(request.range(), read),
                     read)
-                .splitBy(request.by(), entries.group()),
+                .splitBy(request.by(), entries.group(), viewBytes),
             threads,
             memory.newCharge(),
             () -> job.wanted)

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ record SplitRun(
     BreakdownQuestion question,
     LatencyQuestion latencies,
     Scanner scanner,
+    LongConsumer room,
     Executor threads,
     CompletableFuture<BreakdownAnswer> answer) {
   interface Scanner {
@@ -78,6 +80,6 @@ record SplitRun(
   }
 
   private BreakdownAnswer.Table rowsOf(Found found) {
-    return ViewAnswers.ofScan(question, found.range, found.root.view(), latencies);
+    return ViewAnswers.ofScan(question, found.range, found.root.view(), latencies, room);
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Gives what a view has counted the shapes of the API. */
@@ -36,9 +37,11 @@ public final class ViewAnswers {
       BreakdownQuestion question,
       RangeFacts range,
       ViewSummaries found,
-      LatencyQuestion latencies) {
+      LatencyQuestion latencies,
+      LongConsumer room) {
     // The scan knows its gaps. Its parts are filed under any windows, also outside the range.
     View view = scanned(question.by());
+    makeRoom(room, found, view, latencies);
     Breakdown rows =
         found.breakdownInDoubt(
             view,
@@ -51,6 +54,12 @@ public final class ViewAnswers {
     long events =
         found.breakdown(view, Selection.of(), Long.MIN_VALUE, Long.MAX_VALUE).events().lower();
     return tableOf(question.by(), rows, latencies).top(question.top()).among(events, 0);
+  }
+
+  /** Tells the room what an answer from this view will take. It may throw a refusal. */
+  public static void makeRoom(
+      LongConsumer room, ViewSummaries kept, View view, LatencyQuestion latencies) {
+    room.accept(kept.decodedSize(view, latencies.quantiles().size()).withAnswer());
   }
 
   /** The summaries must be those of the range, and the view must fit. */

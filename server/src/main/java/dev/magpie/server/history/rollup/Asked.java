@@ -1,5 +1,8 @@
 package dev.magpie.server.history.rollup;
 
+import java.util.Objects;
+import java.util.Set;
+
 /**
  * A reader's question, in a form that can be sent to another node. Both ends are included.
  *
@@ -14,7 +17,13 @@ record Asked(
     LatencyQuestion latencies,
     String merchant,
     int top,
-    long skipped) {
+    long skipped,
+    Set<String> sources) {
+  /** A node of 0.6 names no sources. */
+  Asked {
+    sources = Objects.requireNonNullElse(sources, Set.of());
+  }
+
   enum Kind {
     ROLLUP,
     MERCHANT,
@@ -38,7 +47,7 @@ record Asked(
       LatencyQuestion latencies,
       String merchant,
       int top) {
-    this(kind, from, to, step, latencies, merchant, top, 0);
+    this(kind, from, to, step, latencies, merchant, top, 0, Set.of());
   }
 
   /** If not, the windows after its range are not read. */
@@ -59,7 +68,7 @@ record Asked(
       case BUCKETS -> new LatencyBuckets.Of(span);
       case REPORT, CSV_REPORT -> new ReportQuestion(span, step, top, kind == Kind.CSV_REPORT);
       case SUMMARY -> new SummaryQuestion(span);
-      case FACTS -> new FactsQuestion(span, from + skipped, step, merchant);
+      case FACTS -> new FactsQuestion(span, from + skipped, step, merchant, sources);
     };
   }
 }

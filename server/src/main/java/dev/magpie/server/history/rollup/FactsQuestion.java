@@ -12,13 +12,14 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param first the first window that they speak of
  */
-record FactsQuestion(WindowRuns span, long first, Step leastStep, String merchant)
+record FactsQuestion(
+    WindowRuns span, long first, Step leastStep, String merchant, Set<String> sources)
     implements Question {
   @Override
   public CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     Grid grid = Grid.of(span, leastStep, Hours.of(context));
-    RangeDoubt doubt = new RangeDoubt(context, span, grid, Set.of(merchant), first);
+    RangeDoubt doubt = new RangeDoubt(context, span, grid, Set.of(merchant), first, sources);
     byte[] name = merchant.getBytes(UTF_8);
     int column = context.layout().columnOf(name, 0, name.length);
     long[] counted = new long[doubt.steps().size()];

@@ -41,6 +41,7 @@ final class RangeDoubt {
   private final Grid grid;
 
   private final long horizon;
+  private final Set<String> sources;
   private final RunDoubt whole;
   private final List<RunDoubt> steps = new ArrayList<>();
 
@@ -54,14 +55,23 @@ final class RangeDoubt {
 
   /** Only the wanted merchants' facts may be asked for. */
   RangeDoubt(Context context, WindowRuns span, Grid grid, Set<String> wanted) {
-    this(context, span, grid, wanted, span.from());
+    this(context, span, grid, wanted, span.from(), Set.of());
   }
 
   /**
    * The facts leave out the span's windows before the first. Those may share a summary with later
    * ones, so the redated events that count in them are in doubt.
+   *
+   * @param sources if there are any, the facts are for an answer that takes only their events
    */
-  RangeDoubt(Context context, WindowRuns span, Grid grid, Set<String> wanted, long first) {
+  RangeDoubt(
+      Context context,
+      WindowRuns span,
+      Grid grid,
+      Set<String> wanted,
+      long first,
+      Set<String> sources) {
+    this.sources = sources;
     Layout layout = context.layout();
     this.span = span;
     this.grid = grid;
@@ -105,8 +115,8 @@ final class RangeDoubt {
     for (int i = step - 1; i >= 0 && held.late().total() > 0; i--) {
       steps.get(i).addLater(held.late(), held.named());
     }
-    whole.add(part, held);
-    steps.get(step).add(part, held);
+    whole.add(part, held, sources);
+    steps.get(step).add(part, held, sources);
     open.add(new Open(redated.windows(), steps.get(step), held));
     sink.accept(part, step);
   }

@@ -4,6 +4,7 @@ import static dev.magpie.server.history.rollup.LatencyQuestion.USUAL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
@@ -168,16 +169,26 @@ public final class Rollups {
         .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
   }
 
-  /** For an answer that takes its counts from elsewhere. The merchant may be empty. */
+  /**
+   * For an answer that takes its counts from elsewhere. The merchant may be empty. Of the
+   * conditions, those on the source clear it of what only other sources have caused.
+   */
   public CompletableFuture<RangeFacts.Stepped> facts(
-      long from, long to, Step leastStep, String merchant) {
-    return facts(from, from, to, leastStep, merchant);
+      long from, long to, Step leastStep, String merchant, Map<String, Set<String>> where) {
+    return facts(from, from, to, leastStep, merchant, where);
   }
 
   /** The same, but only of the windows from {@code first} on, whose hour may be kept only whole. */
   public CompletableFuture<RangeFacts.Stepped> facts(
-      long from, long first, long to, Step leastStep, String merchant) {
-    return ask(new Asked(Kind.FACTS, from, to, leastStep, USUAL, merchant, 0, first - from))
+      long from,
+      long first,
+      long to,
+      Step leastStep,
+      String merchant,
+      Map<String, Set<String>> where) {
+    Set<String> sources = where.getOrDefault(Conditions.SOURCE, Set.of());
+    return ask(new Asked(
+            Kind.FACTS, from, to, leastStep, USUAL, merchant, 0, first - from, sources))
         .thenApply(answer -> Json.read(answer.json(), RangeFacts.Stepped.class));
   }
 

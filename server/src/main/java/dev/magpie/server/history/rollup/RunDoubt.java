@@ -82,10 +82,10 @@ final class RunDoubt {
   }
 
   /** Takes a part that ends within it. Only the first part may begin before it. */
-  void add(RangeSummary part, LateEvents held) {
-    marked.addAll(part.cutShort());
-    sampled += part.sampled();
-    doubtful += part.doubts().total();
+  void add(RangeSummary part, LateEvents held, Set<String> sources) {
+    marked.addAll(part.cutShortFor(sources));
+    sampled += part.sampledFor(sources);
+    doubtful += part.doubts().mostOfSources(sources);
     for (String merchant : part.doubts().total() > 0 ? wanted : Set.<String>of()) {
       doubtfulOfWanted.merge(merchant, part.doubts().mostOfMerchant(merchant), Long::sum);
     }

@@ -28,6 +28,6 @@ class PartFoldTest {
   /** No part gets as far as a fold, which would need the context. */
   @SuppressWarnings("NullAway")
   private PartFold newFold() {
-    return new PartFold(null, heldBack::add, memory);
+    return new PartFold(null, heldBack::add, memory, bytes -> {});
   }
 }

@@ -113,7 +113,8 @@ class ReplaysTest {
     List<SavedBatch> all = new ArrayList<>(steps.next().join());
     assertThat(all).hasSize(2);
     assertThat(steps.next()).isCompletedExceptionally();
-    for (List<SavedBatch> step; !(step = steps.next().join()).isEmpty(); all.addAll(step)) {
+    for (List<SavedBatch> step = steps.next().join(); !step.isEmpty(); step = steps.next().join()) {
+      all.addAll(step);
       assertThat(step).hasSizeLessThan(4);
     }
 
