@@ -28,7 +28,7 @@ public final class ViewCatalog {
 
   /** A view has one summary. An objective has that of all traffic, and then its merchants'. */
   public record Defined(ViewDefinition definition, List<View> views) {
-    static Defined of(ViewDefinition it) {
+    public static Defined of(ViewDefinition it) {
       try {
         return new Defined(
             it,
