@@ -341,6 +341,8 @@ class CutShortScenariosTest {
     }
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(5000);
+    // A repeat that ends a silence would be a fault, and mark a minute.
+    source.endsWhen(() -> true);
     source.dropFor(2000);
 
     List<WindowResult> results = results(WINDOW_MS);
