@@ -10,6 +10,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.history.rollup.Step;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +70,9 @@ class HiddenLateScenariosTest {
 
   private RangeFacts factsOf(long window) {
     CompletableFuture<RangeFacts.Stepped> answer =
-        requireNonNull(world.hosts.get(2).core()).rollups().facts(window, window, Step.WHOLE, "");
+        requireNonNull(world.hosts.get(2).core())
+            .rollups()
+            .facts(window, window, Step.WHOLE, "", Map.of());
     world.await("it is answered", 20_000, answer::isDone);
     return answer.join().whole();
   }
