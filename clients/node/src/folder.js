@@ -348,9 +348,12 @@ export class Folder {
     return this.disk.call("rename", from, to).catch(async (failure) => ((await this.#isThere(to)) ? undefined : throwAsGone(failure)));
   }
 
-  /** @param {string} path */
-  #isThere(path) {
-    return this.disk.call("stat", path).then(Boolean, () => false);
+  /**
+   * It waits for a disk that cannot tell. To guess could count a batch twice.
+   * @param {string} path
+   */
+  async #isThere(path) {
+    return Boolean(await this.#persist(() => this.disk.call("stat", path).catch(ignore("ENOTDIR", "EACCES"))));
   }
 
   /** @param {string} path */

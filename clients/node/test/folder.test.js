@@ -109,6 +109,20 @@ test("a full disk leaves no draft, and can still be drained", async (t) => {
   assert.deepEqual(await adopt(heir), ["new 1"]);
 });
 
+test("a rename that reports an error and has happened gives its file", async (t) => {
+  const [folder] = folders("doubt", 1);
+  await folder.write(content(1), undefined);
+  const fail = () => Promise.reject(Object.assign(new Error("bad disk"), { code: "EIO" }));
+  let last;
+  intercept(t, (call, name) => {
+    const result = name === "rename" ? call().then(fail) : last === "rename" ? fail() : call();
+    last = name;
+    return result;
+  });
+  const file = await folder.write(content(2), undefined);
+  assert.ok(readdirSync(folder.path).includes(nameOf(file)));
+});
+
 test("the check leaves nothing behind", async () => {
   await folders("check", 1, 1, join(top, "a", "b"))[0].check();
   assert.ok(!existsSync(join(top, "a")));

@@ -127,6 +127,14 @@ class FolderTest(unittest.TestCase):
         with mock.patch.object(os, "mkdir", lambda path, mode: mkdir(path) if os.path.exists(path) else mock.Mock(side_effect=no_room)()):
             self.assertEqual([heir.read(file).events[0][4] for file in adopt(heir)], [1])
 
+    def test_a_rename_that_reports_an_error_and_has_happened_gives_its_file(self):
+        folder, rename, lstat, failure = self.folder(), os.rename, os.lstat, OSError(errno.EIO, "bad disk")
+        folder.write(content(1), None)
+        fails_once = mock.Mock(side_effect=[failure, lstat(self.spool)])
+        with mock.patch.multiple(os, rename=lambda *paths: (rename(*paths), mock.Mock(side_effect=failure)()), lstat=fails_once):
+            file = folder.write(content(2), None)
+        self.assertIn(file.name, os.listdir(folder.path))
+
     def test_the_check_leaves_nothing_behind(self):
         Folder(stem_of(self.spool / "a" / "b", "api-17"), 1, ClusterPin(None), mock.Mock()).check()
         self.assertEqual(os.listdir(self.spool), [])

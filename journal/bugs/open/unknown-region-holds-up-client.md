@@ -28,6 +28,7 @@ The change also takes away the 503 by which a client leaves a node that alone is
 |---|---|
 | Refuse by the node's own copy of a fixed list | A node cannot tell a lost quorum from being cut off, so its copy may be old. It would discard events of a region that was just allowed. It does not help an open list either. |
 | Withdraw as above, and let the clients set those events aside, as one batch that they offer now and then to another node | This should work. It changes the protocol, three outboxes, and what a window awaits. There was no time left to test that. |
+| The same, looked at again for 0.7, and not built | An offer takes a number of the live session, so the node would have to withdraw it within a fraction of a second, and remember a refusal that comes later. Clients of 0.6.0 would offer such parts without a pause. The set-aside events also need a place in the spool, whose backlog has the same wait. A second session for them avoids the first two, at the price of a second sender in each client. |
 
 ## Test
 

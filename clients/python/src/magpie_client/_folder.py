@@ -313,8 +313,20 @@ def _move(source: Path, target: Path) -> None:
         try:
             os.rename(source, target)
         except OSError:
-            if not os.path.lexists(target):
+            if not _is_there(target):
                 raise
+
+
+def _is_there(path: Path) -> bool:
+    """It waits for a disk that cannot tell. To guess could count a batch twice."""
+    while True:
+        try:
+            os.lstat(path)
+            return True
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            return False
+        except OSError:
+            time.sleep(_RETRY_S)
 
 
 def sync_folder(folder: Path) -> None:

@@ -308,7 +308,7 @@ final class SpoolFolder {
           throw failure;
         }
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
+      pause();
     }
   }
 
@@ -477,10 +477,28 @@ final class SpoolFolder {
     try {
       Files.move(from, to, ATOMIC_MOVE);
     } catch (IOException failure) {
-      if (!Files.exists(to)) {
+      if (!isThere(to)) {
         throw failure;
       }
     }
+  }
+
+  /** It waits for a disk that cannot tell. To guess could count a batch twice. */
+  private static boolean isThere(Path path) {
+    while (true) {
+      try {
+        Files.getLastModifiedTime(path);
+        return true;
+      } catch (NoSuchFileException | AccessDeniedException absent) {
+        return false;
+      } catch (IOException cannotTell) {
+        pause();
+      }
+    }
+  }
+
+  private static void pause() {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
   }
 
   /** Empty if there is no such folder. One that cannot be read does not pass for that. */
