@@ -11,8 +11,8 @@
 - [Exactly once from Kafka](decisions/clients/kafka-bridge.md): in force. Commit a batch's name and offsets first; withdraw it before setting records aside.
 - [Clients for Python and Node](decisions/clients/python-and-node-clients.md): in force. Binary batches on one connection, dated by the cluster's time, with a session for each process. Later: They send form 6 in place of rows.
 - [The Java client as one jar](decisions/clients/shaded-client.md): in force. One shaded jar that needs only SLF4J, with a plain servlet filter.
-- [The spool in Python and Node](decisions/clients/spool-in-python-and-node.md): in force. Both follow the Java client's design: one file for each batch, whose name is its state. This entry has what is their own.
-- [A spool is one file for each batch, and the file's name is its state](decisions/clients/the-spool.md): in force. All three clients copy unanswered events to a folder, and a group remembers their sessions for 25 hours. Python and Node have their own entry.
+- [The spool in Python and Node](decisions/clients/spool-in-python-and-node.md): in force, but for the lease, the final dates and the limits; see the later entry. Both follow the Java client's design: one file for each batch, whose name is its state. This entry has what is their own.
+- [A spool is one file for each batch, and the file's name is its state](decisions/clients/the-spool.md): in force, but for the lease and most of its limits, which locks replaced. All three clients copy unanswered events to a folder, and a group remembers their sessions for 25 hours. Python and Node have their own entry.
 
 ## decisions/code
 
@@ -56,10 +56,12 @@
 - [A backup compares what it has with what the cluster has](decisions/history/backup-by-comparing.md): in force. By the windows that its files cover, held against what the cluster has.
 - [Backups in a bucket](decisions/history/backup-to-s3.md): in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock.
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
-- [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): in force. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both.
+- [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): partly overturned. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both. Later: Verdicts go by each request's own time, and the best source answers.
+- [A range's doubt is worked out once](decisions/history/doubt-once.md): in force. `RangeDoubt` makes the facts of a range and of each step, and `RangeFacts` turns counts into bounds.
+- [The publisher reads what a partial result left out](decisions/history/examining-partial-windows.md): in force. Once a missing group is back, the number and span of its late events go into one record at the voters.
 - [An hour is read back before its windows expire](decisions/history/history-before-expiry.md): in force. Once its hour has been read back from the history, and stored again if it lacked windows.
 - [A year of history](decisions/history/history.md): partly overturned. A log of UTC hours and four longer periods, which expires 370 days after the results. Later: An hour can now be stored again.
-- [Late events in ranges](decisions/history/late-events.md): in force. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time.
+- [Late events in ranges](decisions/history/late-events.md): partly overturned. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time. Later: The doubt is worked out once, and covers more.
 - [Queries over the saved events](decisions/history/queries.md): in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index.
 - [A restore takes summaries that were made with other shards](decisions/history/restore-with-other-shards.md): in force.
 - [What the retention counts](decisions/history/retention.md): in force. Time served since a window was sealed and published, as stamped in the log.
@@ -81,6 +83,7 @@
 - [Form 6: an event is encoded once](decisions/ingest/form-6.md): in force. Clients send Rice codes and ranks in a list, in their own order, at 4.8 bytes an event. A node checks and decodes them in 8 ns.
 - [Bounding the heap, and results of any size](decisions/ingest/heap-shares.md): in force. Shares of the heap, a charge for each batch, leases for replays, and chunks.
 - [The key, and how many shards share a log](decisions/ingest/key-and-groups.md): partly overturned. The merchant salted by the source; 16 shards to a log. Later: A log for each node is hardly cheaper.
+- [A batch that cannot hold its labels is refused](decisions/ingest/labels-are-data.md): in force. A good label or amount is never left out. A JSON batch that labels take over 2 MiB gets 413, and an export is cut into batches that fit.
 - [Labels and amounts: the way in and the way back](decisions/ingest/labels.md): in force. Every way in takes them, and a bad one never costs its event. Three listed labels in 2,000 combinations cost 1.0 byte.
 - [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
@@ -101,11 +104,12 @@
 
 - [Setting up many machines](decisions/operations/deployment.md): in force. From one list, into a folder for each host.
 - [Files as people save them](decisions/operations/files-as-saved.md): in force. All that have one meaning. The others are refused with their cause.
+- [Format 12, and what went with 0.5.0](decisions/operations/format-12.md): in force. 0.6.0 runs beside 0.7. Folders of formats 8 to 10 open with one stop of all nodes.
 - [Keeping data across upgrades](decisions/operations/keeping-data-across-upgrades.md): partly overturned. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. Later: Only the last release runs beside a new one.
 - [Kubernetes](decisions/operations/kubernetes.md): in force. Names that are cached for 1 s. The old node left too soon, and the new one took logs while it was cold.
 - [A lean archive](decisions/operations/lean-archive.md): in force. No RocksDB, but all that its pages link to.
 - [Callees that the compiler may not inline](decisions/operations/not-inlining.md): in force. The launcher names 29 patterns. C2 takes a sixth less in a node's first minute, and a fifth to a third less in the next half. The lasting cost is about 1% of a node's own threads, which is near the noise.
-- [Only the last release runs beside this one](decisions/operations/one-release-back.md): in force. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
+- [Only the last release runs beside this one](decisions/operations/one-release-back.md): in force, and moved on by one release. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
 - [A node's resident memory, and what an idle node does](decisions/operations/resident-memory.md): in force. G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive.
 - [When a node is safe to stop](decisions/operations/safe-to-stop.md): in force. When a fresh status shows that every holder of data has caught up.
 - [Settings from the environment](decisions/operations/settings-from-the-environment.md): in force. A variable for each key, typed by the reader's question. Unknown ones only warn.
@@ -134,8 +138,9 @@
 
 ## decisions/spans
 
-- [Each server span is judged alone](decisions/spans/each-span-alone.md): in force. One event is one server span that names a merchant, judged by that span alone, and nested spans are no longer paired.
+- [Each server span is judged alone](decisions/spans/each-span-alone.md): in force. One event is one server span that names a merchant, judged by that span alone, and nested spans are no longer paired. A source that nests without flags is remembered.
 - [OTLP over gRPC](decisions/spans/otlp-grpc.md): in force. By Netty's HTTP/2 on the same port, translated to the HTTP route.
+- [A group remembers the sources that nest spans without flags](decisions/spans/sources-that-nest.md): in force. Once an export has shown a source to nest, its spans are doubtful unless they are shown to be outermost.
 - [Finding retried spans in the log](decisions/spans/span-index.md): in force. Their fingerprints stay in the log, and are found by source and time.
 - [Which spans count, and how a loss is seen](decisions/spans/spans-that-do-not-count.md): in force. The outermost server span of a process. A fault stays in its span, and is counted by its reason.
 - [Finding spans without a source by their trace](decisions/spans/trace-index.md): partly overturned. A busy group keeps one key for each, which leads from its trace to the log. Later: The marks for pairing are gone.
@@ -243,10 +248,12 @@
 - [Magpie 0.2 beside Flink on Kafka](measurements/flink-beside-0-2.md): a measurement. Magpie kept three copies then. A later one is of 0.6.
 - [Magpie 0.6 beside Flink on Kafka](measurements/flink-beside-0-6.md): a measurement.
 - [Forty machines](measurements/forty-machines.md): a measurement. They held 50 M. Half of each machine went to the network's tunnels.
+- [Where the time goes on forty machines, when the senders have room](measurements/forty-with-light-senders.md): an early measurement of 0.6.0, from an outside study before the work on speed for 0.7.
 - [Half the CPU: where the bottleneck went](measurements/half-the-cpu.md): a measurement. From the client port to storage's wake-ups, and then evenly everywhere. The CPU fell to 0.5 to 0.6, and cold starts on slow hosts still fail.
 - [Why three runs were late without a fault to explain it](measurements/late-without-a-fault.md): a measurement. Full cores, slow fresh memory, and one bug that keeps results 3.5 s late.
 - [The live heap levels off when the cache of summaries is full](measurements/live-heap-levels-off.md): a measurement. No leak was found. The growth was the cache of stored summaries, which stops at 2% of the heap.
 - [Measuring again after the rules for overload](measurements/measured-again.md): a measurement. No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy.
+- [What the extra work is near the limit](measurements/near-the-limit.md): an early measurement of 0.6.0, from an outside study. Its patches, in near-the-limit, are throw-away proofs.
 - [What the network costs on forty machines](measurements/packets-and-bytes.md): a measurement. Mostly for packets, and not for bytes as the entry above guessed. Clients now send 8 bytes an event, and credit no longer exceeds the inbox.
 - [A restored breakdown can have other rows, but its bounds hold](measurements/restored-breakdowns.md): a measurement. The difference that a tester saw was reproduced. Every bound held, on the original and on two restored clusters.
 - [A restored rollup can have another top list, but its bounds hold](measurements/restored-rollup-bounds.md): a measurement. Every bound of four restored rollups held.
@@ -1050,6 +1057,64 @@
 - [A sender's steady lag passed for a shrinking backlog](bugs/0.6/windows/steady-lag-passes-for-a-backlog.md)
 - [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/0.6/windows/unfinalized-marks-minute.md)
 - [An owner that could not tell the time did not wait for a batch that it had refused](bugs/0.6/windows/unknown-time-redates-a-retry.md)
+
+## bugs/0.7/answers
+
+- [A breakdown's amounts had no room for late events, and only some had room in their counts](bugs/0.7/answers/amounts-omit-late-events.md)
+- [A backlog from an earlier period turned an objective's verdict, both ways](bugs/0.7/answers/backlog-turns-verdict.md)
+- [A breakdown that began before its view ignored the view](bugs/0.7/answers/breakdown-ignores-view.md)
+- [`dated=event` left out a fast sender's events, and called the answer complete](bugs/0.7/answers/dated-query-omits-early-events.md)
+- [Queries called kept events expired once their results had expired](bugs/0.7/answers/kept-events-called-expired.md)
+- [A view with over 100 listed merchants could not be read](bugs/0.7/answers/listed-view-unreadable.md)
+- [For two seconds after a restore, ranges lacked its marks](bugs/0.7/answers/marks-unknown-after-restore.md)
+- [`complete_only` passed a merchant's history that lacked five sixths of its events](bugs/0.7/answers/merchant-passes-with-unnamed-late-events.md)
+- [An objective was `met`, with exact bounds, although its late requests missed the target](bugs/0.7/answers/met-despite-late-failures.md)
+- [A day after an objective was set, its first hour dropped out](bugs/0.7/answers/objective-drops-first-hour.md)
+- [An objective that was set back to its old definition forgot its period](bugs/0.7/answers/objective-forgets-period.md)
+- [While the voters' leader was paused, a node judged an objective by its former target](bugs/0.7/answers/paused-voter-revives-target.md)
+- [A day in a merchant's report allowed thousands of bad requests that its summary ruled out](bugs/0.7/answers/report-row-too-wide.md)
+- [A series from a wide view gave 48 failures for 4,000, as an exact number](bugs/0.7/answers/series-hides-failures.md)
+- [A series with `where` listed shards as missing whose events it had counted](bugs/0.7/answers/series-lists-counted-shards.md)
+- [`magpie breakdown` printed a p99 of 1 ms for a true 5 s](bugs/0.7/answers/table-omits-bounds.md)
+- [An older, wide view answered in place of the exact one](bugs/0.7/answers/wide-view-hides-exact-one.md)
+- [A node that woke from a pause called a missed objective `met`](bugs/0.7/answers/woken-node-says-met.md)
+
+## bugs/0.7/clients
+
+- [A backlog of the Kafka bridge lost all labels and amounts](bugs/0.7/clients/bridge-backlog-drops-amounts.md)
+- [Over a slow link, a Kafka bridge with a backlog filled the link with retries](bugs/0.7/clients/bridge-collapses-on-slow-link.md)
+- [A Kafka bridge with 2,400 partitions exited at each start](bugs/0.7/clients/bridge-exits-on-many-partitions.md)
+- [One paused node stopped a partition of the Kafka bridge](bugs/0.7/clients/bridge-hangs-on-paused-node.md)
+- [While its dead-letter topic was away, the bridge left windows empty and unmarked, and then exited](bugs/0.7/clients/bridge-stops-for-dead-letters.md)
+- [The servlet filter counted broken responses of Spring MVC as successes](bugs/0.7/clients/filter-counts-broken-responses.md)
+- [Java never sent its spool where folders cannot be synced](bugs/0.7/clients/java-spool-needs-folder-sync.md)
+- [In Node, one absurd time took the labels and amounts from its batch](bugs/0.7/clients/node-far-time-strips-labels.md)
+- [A slow disk and a kill lost a spooled batch](bugs/0.7/clients/number-settled-before-its-file.md)
+- [Replacing all ingest nodes cut running clients off for good](bugs/0.7/clients/replaced-nodes-strand-clients.md)
+- [Four small faults of the clients](bugs/0.7/clients/small-misreads-in-clients.md)
+- [A spool gave its events to another cluster, or another user](bugs/0.7/clients/spool-crosses-clusters-and-users.md)
+- [A client with a spool dropped events beside a node that could not answer](bugs/0.7/clients/spool-drops-beside-unanswering-node.md)
+- [With a spool, Python and Node dated events by a wrong clock](bugs/0.7/clients/spool-keeps-wrong-clock.md)
+- [A spool kept a healthy job's events from being sent](bugs/0.7/clients/spool-strands-own-events.md)
+- [The spool's disk and the application held each other up](bugs/0.7/clients/spool-waits-for-the-application.md)
+- [A spooled session's first batch was refused after 75 minutes](bugs/0.7/clients/spooled-first-batch-refused.md)
+- [A worker that stalled for five seconds lost spooled events](bugs/0.7/clients/stalled-worker-loses-its-files.md)
+- [`402.0` and `402` were two values of a label](bugs/0.7/clients/whole-float-splits-a-label.md)
+
+## bugs/0.7/operations
+
+- [`setup` silently made new secrets for a fleet that had some](bugs/0.7/operations/setup-replaces-secrets.md)
+
+## bugs/0.7/spans
+
+- [Nested spans without flags, in separate exports, both counted as sure](bugs/0.7/spans/split-pairs-counted-as-sure.md)
+- [A request whose nested spans straddled the upgrade from 0.5.0 counted twice](bugs/0.7/spans/straddling-request-counts-twice.md)
+
+## bugs/0.7/windows
+
+- [In a group with many live sessions, a large sender's loss left windows unmarked](bugs/0.7/windows/crowded-group-drops-marks.md)
+- [A window lacked what a sender with a fast clock had dropped, and passed as complete](bugs/0.7/windows/fast-sender-drops-unmarked.md)
+- [A takeover forgot the events that broke a watermark](bugs/0.7/windows/takeover-forgets-broken-watermarks.md)
 
 ## bugs/open
 
