@@ -6,7 +6,7 @@ A review of 0.6 found it. A node looked for a restore every two seconds, and in 
 
 **Cause.** Only ranges from before the cluster's first window asked the voters.
 
-**Fix.** Each request for a range asks them, until the node knows of a restore. Concurrent requests share one question. Without voters no restore can end, so it then goes on after 500 ms. It is part of [working out a range's doubt once](../../../decisions/history/doubt-once.md).
+**Fix.** Each request whose answer lists marks asks them, until the node knows of a restore. Concurrent requests share one question. Without voters no restore can end, so it then goes on after 500 ms. It is part of [working out a range's doubt once](../../../decisions/history/doubt-once.md).
 
 **Cost.** One read at the voters, and up to 20 ms of waiting for its turn, for each request.
 

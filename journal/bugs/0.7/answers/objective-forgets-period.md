@@ -8,6 +8,6 @@ An outside test of the operator's tools found it. After `--under 300ms`, `30ms` 
 
 **Fix.** The record of definitions keeps the name, view and first window of the last 700 that were changed or removed. Taking the first window from the stored counts would have needed no record, but a new name would then inherit another objective's past. It is part of [working out a range's doubt once](../../../decisions/history/doubt-once.md).
 
-**Cost.** That list is not in a backup, and a node of 0.6 drops it if it writes the record during an upgrade.
+**Cost.** A backup carries that list with each objective that is defined, so not for a name that is removed at that time. A node of 0.6 drops it if it writes the record during an upgrade.
 
 **Test.** `AnswerPropertiesTest`, with changing definitions.

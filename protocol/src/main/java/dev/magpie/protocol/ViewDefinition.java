@@ -3,6 +3,7 @@ package dev.magpie.protocol;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param merchants if there are any, a view takes only their events, and an objective is also
  *     counted for each of them
  * @param fromWindow the window in which it was defined. The cluster sets it
+ * @param former what an objective of this name has counted before, and from when, so that a backup
+ *     can carry that. Each is made by {@link #formerOf}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ViewDefinition(
@@ -26,10 +29,12 @@ public record ViewDefinition(
     Map<String, List<String>> where,
     List<String> merchants,
     @Nullable Objective objective,
-    long fromWindow) {
+    long fromWindow,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> former) {
   /** Of views and objectives together, since each adds to the cost of every event. */
   public static final int MAX_COUNT = 16;
 
+  private static final Pattern FORMER = Pattern.compile("[0-9a-f]{16}@\\d{1,18}");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
   /**
@@ -68,6 +73,26 @@ public record ViewDefinition(
     where = requireNonNullElse(where, Map.of());
     where.values().forEach(values -> textsOf("where", requireNonNullElse(values, List.of())));
     merchants = textsOf("merchants", requireNonNullElse(merchants, List.of()));
+    former = textsOf("former", requireNonNullElse(former, List.of()));
+    if (!former.stream().allMatch(FORMER.asMatchPredicate())) {
+      throw Refusal.invalid("former", "must be as a cluster has given it");
+    }
+  }
+
+  /** One without a past. */
+  public ViewDefinition(
+      String name,
+      List<String> by,
+      Map<String, List<String>> where,
+      List<String> merchants,
+      @Nullable Objective objective,
+      long fromWindow) {
+    this(name, by, where, merchants, objective, fromWindow, List.of());
+  }
+
+  /** Of a view's id, and its first window. */
+  public static String formerOf(long view, long fromWindow) {
+    return HexFormat.of().toHexDigits(view) + "@" + fromWindow;
   }
 
   /**
@@ -76,7 +101,8 @@ public record ViewDefinition(
    */
   public static ViewDefinition parse(byte[] json) {
     JsonFields body =
-        JsonFields.read(json, "name", "by", "where", "merchants", "objective", "from_window");
+        JsonFields.read(
+            json, "name", "by", "where", "merchants", "objective", "from_window", "former");
     List<String> by = body.texts("by");
     Map<String, List<String>> where = body.textsByKey("where");
     List<String> merchants = body.texts("merchants");
@@ -91,7 +117,8 @@ public record ViewDefinition(
               goal.wholeNumber("under_us"),
               goal.number("target").doubleValue(),
               goal.wholeNumber("period_ms"));
-      return new ViewDefinition(body.text("name"), by, where, merchants, restored, from);
+      return new ViewDefinition(
+          body.text("name"), by, where, merchants, restored, from, body.texts("former"));
     }
     if (!by.isEmpty()) {
       throw Refusal.invalid("by", "must be empty for an objective");
@@ -107,7 +134,11 @@ public record ViewDefinition(
   }
 
   public ViewDefinition from(long window) {
-    return new ViewDefinition(name, by, where, merchants, objective, window);
+    return new ViewDefinition(name, by, where, merchants, objective, window, former);
+  }
+
+  public ViewDefinition withFormer(List<String> others) {
+    return new ViewDefinition(name, by, where, merchants, objective, fromWindow, others);
   }
 
   public boolean hasName(String other, boolean ofObjective) {

@@ -6,6 +6,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.protocol.ViewDefinition;
+import dev.magpie.summary.view.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,8 @@ record Definitions(List<String> displaced, List<String> failures) {
 
   /**
    * One that the cluster already has stays. If it counts the same events, it gets the backup's
-   * first window, or an objective's period would begin anew.
+   * first window, or an objective's period would begin anew. It also gets the first windows of the
+   * objectives that had its name before.
    */
   static Definitions restore(ClusterApi cluster, List<ViewDefinition> saved)
       throws IOException, InterruptedException {
@@ -44,14 +46,26 @@ record Definitions(List<String> displaced, List<String> failures) {
     List<ViewDefinition> present = saved.isEmpty() ? List.of() : of(cluster);
     for (ViewDefinition one : saved) {
       Optional<ViewDefinition> own = namesakeOf(one, present);
-      if (own.isPresent() && !countTheSame(own.get(), one)) {
+      boolean isDisplaced = own.isPresent() && !countTheSame(own.get(), one);
+      List<String> former = new ArrayList<>(one.former());
+      if (isDisplaced) {
         outcome.displaced.add(titleOf(one));
-      } else if (own.isEmpty() || own.get().fromWindow() > one.fromWindow()) {
-        put(cluster, own.orElse(one).from(one.fromWindow()))
+        asFormer(one).ifPresent(former::add);
+      }
+      ViewDefinition kept = own.orElse(one);
+      long from = isDisplaced ? kept.fromWindow() : Math.min(kept.fromWindow(), one.fromWindow());
+      if (own.isEmpty() || from < kept.fromWindow() || !former.isEmpty()) {
+        put(cluster, kept.from(from).withFormer(former))
             .ifPresent(why -> outcome.failures.add("it did not take " + titleOf(one) + ": " + why));
       }
     }
     return outcome;
+  }
+
+  private static Optional<String> asFormer(ViewDefinition one) {
+    return Optional.ofNullable(one.objective())
+        .map(it -> View.objectives(one.where(), it.underUs(), List.of()).get(0))
+        .map(view -> ViewDefinition.formerOf(view.id(), one.fromWindow()));
   }
 
   /** Gives the reason if it fails. */

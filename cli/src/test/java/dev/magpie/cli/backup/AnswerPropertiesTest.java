@@ -22,6 +22,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories, and every answer that summaries and views give about them. The simulation's
@@ -95,6 +96,46 @@ class AnswerPropertiesTest {
           Math.max(all.from(), from - from % HOUR), Math.min(all.to(), to - to % HOUR + HOUR - 1));
     }
     return new Span(from, to);
+  }
+
+  @Test
+  void aFormerDefinitionKeepsItsPeriodThroughARestore() throws Exception {
+    try (RandomHistory history =
+        new RandomHistory(new SplittableRandom(0), Set.of(Trouble.REDEFINED))) {
+      long firstUnderUs = history.underUs;
+      history.defineAll();
+      history.live(2);
+      history.underUs = 1;
+      history.setObjective();
+      history.moveToAnHeir(folder);
+      history.underUs = firstUnderUs;
+      history.setObjective();
+
+      assertThat(history.cluster.api.slos().slos().get(0).since()).isEqualTo(history.first);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One view answers a whole range, though another has what it lacks",
+      withExceptions = AssertionError.class)
+  void aRangeHasAllThatItsPartsHaveThoughAViewWasAwayForAWhile() throws IOException {
+    try (RandomHistory history = new RandomHistory(new SplittableRandom(0), Set.of())) {
+      List<String> by = List.of("endpoint", "region");
+      history.define("old", by, List.of());
+      history.live(9);
+      history.remove("old");
+      history.define("young", List.of("region", "endpoint"), List.of());
+      history.live(4);
+      history.define("old", by, List.of());
+      history.live(1);
+
+      assertThat(
+              new AnswerJudge(history)
+                  .breakdown(new Span(history.first, history.latest()), by, "")
+                  .get("missing"))
+          .isEmpty();
+    }
   }
 
   /** One window in ten gets a late batch, which is mostly far over 1% of its own window. */

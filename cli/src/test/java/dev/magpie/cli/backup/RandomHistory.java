@@ -102,7 +102,12 @@ final class RandomHistory implements AutoCloseable {
     setObjective();
   }
 
-  private void define(String name, List<String> by, List<String> merchants) throws IOException {
+  void remove(String view) throws IOException {
+    cluster.api.send("DELETE", "/v1/views/" + view, new byte[0]);
+    defined.remove(view);
+  }
+
+  void define(String name, List<String> by, List<String> merchants) throws IOException {
     cluster.api.send(
         "PUT",
         "/v1/views/" + name,
@@ -110,7 +115,7 @@ final class RandomHistory implements AutoCloseable {
     defined.put(name, List.of(View.of(by, Map.of(), merchants)));
   }
 
-  private void setObjective() throws IOException {
+  void setObjective() throws IOException {
     cluster.api.setSlo("pay", new Slo(Map.of(), Set.copyOf(CONTRACTS), underUs, TARGET, periodMs));
     firstSet.putIfAbsent(underUs, cluster.next());
     defined.put("pay", View.objectives(Map.of(), underUs, CONTRACTS));
@@ -120,7 +125,6 @@ final class RandomHistory implements AutoCloseable {
     return troubles.contains(trouble) && dice.nextInt(onceIn) == 0;
   }
 
-  /** An answer is asked for at the end, while the last partial windows are still recent. */
   void live(int windows) throws IOException {
     for (int left = windows; left > 0; left--) {
       if (!firstSet.isEmpty() && happens(Trouble.REDEFINED, 40)) {
@@ -243,8 +247,7 @@ final class RandomHistory implements AutoCloseable {
     long next = cluster.next() + dice.nextInt(2);
     cluster.close();
     cluster = found(next);
-    // Only the present definition travels.
-    firstSet.keySet().retainAll(Set.of(underUs));
+
     defineAll();
     live(1);
     cluster.restoreFrom(folder);

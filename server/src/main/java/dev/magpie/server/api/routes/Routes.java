@@ -99,10 +99,10 @@ public final class Routes {
     router.read("/v1/windows", (request, none) -> results.range(request));
     router.read("/v1/changes", (request, none) -> results.changes());
     router.read("/v1/stream", (request, none) -> results.stream(request));
-    router.read("/v1/rollup", ranges.fairly((request, none) -> ranges.rollup(request)));
+    router.read("/v1/rollup", ranges.withMarks((request, none) -> ranges.rollup(request)));
     router.read("/v1/summary", ranges.fairly((request, none) -> ranges.summary(request)));
     BreakdownReads breakdowns = new BreakdownReads(backend, ranges, workers);
-    Router.Handler ofAll = ranges.fairly((request, none) -> ranges.series(request));
+    Router.Handler ofAll = ranges.withMarks((request, none) -> ranges.series(request));
     router.read(
         "/v1/series",
         (request, none) ->
@@ -112,9 +112,9 @@ public final class Routes {
     router.read("/v1/breakdown", (request, none) -> breakdowns.breakdown(request));
     router.read("/v1/labels", ranges.fairly((request, none) -> breakdowns.keys(request)));
     new SloRoutes(backend, ranges, workers).addTo(router);
-    router.read("/v1/report", ranges.fairly((request, none) -> ranges.report(request)));
-    router.read("/v1/merchants", ranges.fairly(ranges::merchant));
-    router.read("/v1/merchants/*", ranges.fairly(ranges::merchant));
+    router.read("/v1/report", ranges.withMarks((request, none) -> ranges.report(request)));
+    router.read("/v1/merchants", ranges.withMarks(ranges::merchant));
+    router.read("/v1/merchants/*", ranges.withMarks(ranges::merchant));
     // Narrow filters single out one request, so a query needs the scope of the events themselves.
     router.replay("/v1/query", (request, none) -> ranges.query(request, workers));
     router.replay(

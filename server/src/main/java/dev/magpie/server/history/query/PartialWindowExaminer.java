@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.server.Context;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.history.rollup.ExaminedWindows;
-import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.rollup.Surroundings;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.LateEvents.Strays;
@@ -27,17 +27,17 @@ public final class PartialWindowExaminer {
   private final Context context;
   private final OwnerTerm term;
   private final ResultFeed feed;
-  private final Rollups rollups;
+  private final Surroundings around;
   private final Queries queries;
   // No window before this one is left to examine.
   private long next = Long.MIN_VALUE;
 
   public PartialWindowExaminer(
-      Context context, OwnerTerm term, ResultFeed feed, Rollups rollups, Queries queries) {
+      Context context, OwnerTerm term, ResultFeed feed, Surroundings around, Queries queries) {
     this.context = context;
     this.term = term;
     this.feed = feed;
-    this.rollups = rollups;
+    this.around = around;
     this.queries = queries;
   }
 
@@ -53,7 +53,7 @@ public final class PartialWindowExaminer {
     next = Math.max(next, Math.max(context.firstWindow(), latest - kept));
     term.after(
         completedFuture(next)
-            .thenCompose(from -> rollups.unexaminedIn(from, latest))
+            .thenCompose(from -> around.unexaminedIn(from, latest))
             // The next look shows which of them are done.
             .thenCompose(
                 gaps ->
@@ -73,7 +73,7 @@ public final class PartialWindowExaminer {
       done =
           done.thenCompose(before -> queries.lateEventsIn(gap))
               .thenCompose(
-                  late -> rollups.examined().add(new Run(gap.from(), gap.to()), straysOf(late)))
+                  late -> around.examined().add(new Run(gap.from(), gap.to()), straysOf(late)))
               .exceptionally(failure -> false);
     }
     return done;

@@ -24,13 +24,9 @@ import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.rollup.Asked.Kind;
 import dev.magpie.server.result.publish.LargeSummaries;
 import dev.magpie.server.result.publish.ResultFeed;
-import dev.magpie.summary.LateEvents;
-import dev.magpie.summary.RangeSummary;
-import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +36,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -106,7 +101,7 @@ public final class Rollups {
   private final Archive archive;
   private final PeriodSummaries periods;
   private final LargerNodes larger;
-  private final ExaminedWindows examined;
+  private final Surroundings around;
   private final ViewArchive views;
 
   // These belong to the loop.
@@ -129,7 +124,7 @@ public final class Rollups {
     this.feed = feed;
     this.archive = new Archive(context, documents, loop, feed, past, loans);
     this.periods = new PeriodSummaries(context, archive, loop);
-    this.examined = new ExaminedWindows(documents, loop);
+    this.around = new Surroundings(context, documents, feed, past, archive, this::spanOf);
     this.larger = new LargerNodes(context, archive, this::askHere);
     this.views = new ViewArchive(context, feed, archive, past, this::spanOf);
   }
@@ -228,86 +223,13 @@ public final class Rollups {
         .thenApply(Answer::of);
   }
 
-  /**
-   * Where else the events with their own time in {@code [from, to]} count, up to the latest window.
-   *
-   * @param findsAll for a reader that goes by their own time, and so needs every one
-   */
+  /** See {@link Surroundings#findRedated}. */
   public CompletableFuture<RedatedWindows> findRedated(long from, long to, boolean findsAll) {
-    if (findsAll) {
-      return confirmIfOverdue().thenCompose(latest -> searchRedated(from, to, true));
-    }
-    return isCurrent()
-        .thenCombine(examined.catchUp(), (isCurrent, done) -> isCurrent)
-        .thenCompose(
-            isCurrent ->
-                isCurrent
-                    ? searchRedated(from, to, false)
-                    : completedFuture(RedatedWindows.UNSEARCHED));
+    return around.findRedated(from, to, findsAll);
   }
 
-  /** Asks the publisher for the latest window, unless the next one has not ended. */
-  private CompletableFuture<Long> confirmIfOverdue() {
-    long latest = feed.latest();
-    return context.timeMs() < context.layout().endOf(latest + 1)
-        ? completedFuture(latest)
-        : feed.confirmedLatest();
-  }
-
-  /** Whether this node knows all published windows, any of which may hold a range's late events. */
-  private CompletableFuture<Boolean> isCurrent() {
-    return confirmIfOverdue().handle((latest, failure) -> failure == null);
-  }
-
-  public ExaminedWindows examined() {
-    return examined;
-  }
-
-  /** The windows that lack shards and are yet to be examined, in order. */
-  public CompletableFuture<List<Gap>> unexaminedIn(long from, long to) {
-    return examined
-        .catchUp()
-        .thenCompose(
-            done ->
-                walking(
-                    walk ->
-                        walk.redatedIn(spanOf(from, to).parts(Hours.of(context)), any -> false)))
-        .thenApply(
-            parts -> {
-              List<Gap> gaps = new ArrayList<>();
-              parts.forEach(part -> RangeSummary.extend(gaps, part.gaps()));
-              gaps.removeIf(Gap::whole);
-              return blindSpotsFrom(from).unexamined(gaps);
-            });
-  }
-
-  /** For a walk that folds nothing, and so need not wait its turn. */
-  private <T> CompletableFuture<T> walking(Function<ArchiveWalk, CompletableFuture<T>> work) {
-    return completedFuture(null)
-        .thenComposeAsync(
-            now ->
-                archive.borrowing(
-                    context.heap().rangeFold() + LogStore.MAX_ENTRY_BYTES,
-                    loan -> work.apply(new ArchiveWalk(archive, loan, loop.nowMs()))),
-            loop);
-  }
-
-  private CompletableFuture<RedatedWindows> searchRedated(long from, long to, boolean findsAll) {
-    long first = context.firstWindow();
-    long latest = feed.latest();
-    BlindSpots blind = blindSpotsFrom(from);
-    RedatedWindows.Search search =
-        new RedatedWindows.Search(from, to, findsAll, Hours.of(context), blind, archive::canSplit);
-    WindowRuns after = spanOf(Math.max(first, Math.min(to, latest) + 1), latest);
-    WindowRuns before =
-        spanOf(first, findsAll ? Math.max(first - 1, Math.min(from - 1, latest)) : first - 1);
-    return walking(
-            walk -> search.through(after, walk).thenCompose(done -> search.through(before, walk)))
-        .handle(
-            (done, failure) ->
-                failure == null
-                    ? search.found()
-                    : RedatedWindows.anyOf(blind.after(to, List.of()), after, before));
+  public Surroundings surroundings() {
+    return around;
   }
 
   /** In windows. */
@@ -350,14 +272,16 @@ public final class Rollups {
     checkLength(
         from, to, asked.kind() == Kind.FACTS ? Hours.HOUR_MS / context.layout().windowMs() : 0);
     // "Not published" is never said from a view that may lag.
-    CompletableFuture<Boolean> current =
-        to > feed.latest()
-            ? feed.confirmedLatest().thenApply(latest -> true)
-            : asked.tellsOfLateEvents() ? isCurrent() : completedFuture(true);
-    CompletableFuture<Void> caughtUp =
-        asked.tellsOfLateEvents() ? examined.catchUp() : completedFuture(null);
-    return current
-        .thenCombine(caughtUp, (isCurrent, done) -> isCurrent)
+    CompletableFuture<Long> published =
+        to > feed.latest() ? feed.confirmedLatest() : completedFuture(to);
+    return published
+        .thenCompose(
+            latest ->
+                !asked.tellsOfLateEvents()
+                    ? completedFuture(true)
+                    : to <= latest
+                        ? around.catchUp()
+                        : around.examined().catchUp().thenApply(done -> true))
         .thenCompose(
             isCurrent ->
                 past.lookFor(from).thenComposeAsync(earliest -> answer(asked, isCurrent), loop));
@@ -396,7 +320,7 @@ public final class Rollups {
             looksAhead ? feed.latest() : Long.MIN_VALUE,
             isCurrent,
             asked.tellsOfEarlyEvents() && !hasExpired,
-            blindSpotsFrom(span.from()));
+            around.blindSpotsFrom(span.from()));
     Known known = answers.getIfPresent(question);
     if (known != null && known.posed.equals(posed)) {
       return completedFuture(known.answer);
@@ -415,14 +339,6 @@ public final class Rollups {
     waiting.add(new Waiting(question, () -> run(posed, askedMs, outcome)));
     startNext();
     return outcome;
-  }
-
-  private BlindSpots blindSpotsFrom(long window) {
-    return BlindSpots.of(
-        LateEvents.horizonOf(context.layout().windowMs()),
-        past.cutShort(window, Long.MAX_VALUE),
-        examined.from(window),
-        feed.latest());
   }
 
   /** On a small heap, one report takes the share of both. */

@@ -4,9 +4,11 @@ import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.history.views.ViewCatalog.Defined;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The {@link ViewCatalog}'s record at the voters, as a copy that may be changed.
@@ -22,6 +24,13 @@ record StoredDefinitions(List<ViewDefinition> views, List<Former> former, List<F
   record Former(String name, long view, long fromWindow) {
     static Former of(ViewDefinition it) {
       return new Former(it.name(), Defined.of(it).views().get(0).id(), it.fromWindow());
+    }
+
+    /** The inverse of {@link ViewDefinition#formerOf}. */
+    static Former of(String name, String text) {
+      int at = text.indexOf('@');
+      return new Former(
+          name, HexFormat.fromHexDigitsToLong(text, 0, at), Long.parseLong(text.substring(at + 1)));
     }
 
     boolean countsTheSameAs(Former other) {
@@ -40,6 +49,18 @@ record StoredDefinitions(List<ViewDefinition> views, List<Former> former, List<F
         StoredDefinitions.class, new StoredDefinitions(List.of(), List.of(), List.of()));
   }
 
+  /** The definitions as readers get them. */
+  Stream<ViewDefinition> withFormer() {
+    return views.stream()
+        .map(
+            one ->
+                one.withFormer(
+                    former.stream()
+                        .filter(it -> one.hasName(it.name, true))
+                        .map(it -> ViewDefinition.formerOf(it.view, it.fromWindow))
+                        .toList()));
+  }
+
   /** Empty if it has none of that name. */
   Optional<ViewDefinition> remove(String name, boolean isObjective) {
     Optional<ViewDefinition> found =
@@ -56,6 +77,10 @@ record StoredDefinitions(List<ViewDefinition> views, List<Former> former, List<F
    * @return false if it keeps one that was confirmed
    */
   boolean put(ViewDefinition wanted) {
+    wanted.former().stream()
+        .map(text -> Former.of(wanted.name(), text))
+        .filter(one -> !former.contains(one))
+        .forEach(former::add);
     Former counted = Former.of(wanted);
     List<Former> unconfirmed = List.copyOf(unsettled);
     List<Former> same = new ArrayList<>();
@@ -64,8 +89,12 @@ record StoredDefinitions(List<ViewDefinition> views, List<Former> former, List<F
     same.removeIf(one -> !one.countsTheSameAs(counted) || unconfirmed.contains(one));
     former.removeAll(same);
     views.add(
-        wanted.from(
-            same.stream().mapToLong(Former::fromWindow).reduce(wanted.fromWindow(), Math::min)));
+        wanted
+            .withFormer(List.of())
+            .from(
+                same.stream()
+                    .mapToLong(Former::fromWindow)
+                    .reduce(wanted.fromWindow(), Math::min)));
     return same.isEmpty();
   }
 

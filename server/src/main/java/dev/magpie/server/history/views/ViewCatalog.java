@@ -117,7 +117,7 @@ public final class ViewCatalog {
 
   private List<Defined> learn(Documents.Document stored) {
     if (stored.version() > knownVersion) {
-      known = StoredDefinitions.in(stored).views().stream().map(Defined::of).toList();
+      known = StoredDefinitions.in(stored).withFormer().map(Defined::of).toList();
       knownViews = viewsOf(known);
       knownVersion = stored.version();
     }
