@@ -13,6 +13,11 @@ A span that has a parent and no flags is doubtful if its own export shows fewer 
 
 So a whole pair still gives one sure event. Nothing decides whether a span counts, and no span is joined to another.
 
+## Every group must know
+
+At first a group learnt only from its own spans. An outside test then sent one whole pair and 199 split ones without a source. They were spread over all groups by their traces, and 20 of 20 merchants had a false `lower`.
+Now a node first saves the news, as a piece without events, in every group that the process can reach. It does so once an hour for each process. So such an export waits for all those groups, and gets 503 while one has no owner.
+
 ## Options
 
 | Option | Why not |
@@ -25,7 +30,6 @@ So a whole pair still gives one sure event. Nothing decides whether a span count
 ## Limits
 
 - A pair that is split before any export has shown the source to nest cannot be told from two requests.
-- Knowledge is each group's own. A source with several groups, or spans without a source, are known where an export with a nest has brought a span.
 - A group remembers 4,096 processes, and forgets the one that nested longest ago.
 - The mark that carries it is left out until the upgrade is finalized, since 0.6.0 cannot read it.
 

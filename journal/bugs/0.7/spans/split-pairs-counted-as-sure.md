@@ -18,4 +18,4 @@ A group remembers the sources that nest. See [the decision](../../../decisions/s
 
 ## Tests
 
-Four tests in `NestedSpansTest`, from `onceASourceIsKnownToNest...` on, and `RequestTreesTest`.
+Four tests in `NestedSpansTest`, from `onceASourceIsKnownToNest...` on, `RequestTreesTest`, and `DoubtfulSpansIT.everyGroupDoubtsAProcessThatOneExportHasShownToNest`.

@@ -5,7 +5,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +77,9 @@ public final class SpanIds {
     ARBITRATED,
     /** Names a server span that lacks a name, which a held span may lend it. Since format 10. */
     NAMELESS,
-    /** Holds a {@link Nesting}, and is its span's last. Since format 12. */
+    /**
+     * Holds a {@link Nesting}. It is its span's last, or else stands for no span. Since format 12.
+     */
     NESTING;
 
     public boolean seeks() {
@@ -209,6 +213,21 @@ public final class SpanIds {
   public @Nullable Nesting nestingOf(int span) {
     int record = endOf(span) - 1;
     return useOf(record) == Use.NESTING ? Nesting.at(this, record) : null;
+  }
+
+  /** Each process that is shown to nest, once, and with the height 0. */
+  public List<Nesting> nestingShown() {
+    if (records == size()) {
+      return List.of();
+    }
+    Set<Nesting> shown = new LinkedHashSet<>(0);
+    for (int record = 0; record < records; record++) {
+      Nesting one = useOf(record) == Use.NESTING ? Nesting.at(this, record) : null;
+      if (one != null && one.deepest() > 0) {
+        shown.add(new Nesting(one.process(), 0, one.deepest()));
+      }
+    }
+    return List.copyOf(shown);
   }
 
   /** For ids as an export gives them. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every kind of answer allows for spans that may repeat a request. */
@@ -69,6 +70,35 @@ class DoubtfulSpansIT {
       Cli.ok("verify", "--url", url, "--from", first, "--to", last);
       assertThat(Cli.ok("rollup", "--url", url, "--from", first, "--to", last).out())
           .contains("DOUBTFUL: 20 of the events");
+    }
+  }
+
+  /** One pair comes whole. The other 39 are split, and most reach groups that did not see it. */
+  @ParameterizedTest
+  @CsvSource({"16, ''", "1, api"})
+  void everyGroupDoubtsAProcessThatOneExportHasShownToNest(int spread, String source)
+      throws Exception {
+    try (Rig rig = new Rig(1, spread)) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      long first = rig.now() - 1;
+      rig.awaitPublished(first);
+      long endMs = System.currentTimeMillis();
+      for (int trace = 1; trace <= 40; trace++) {
+        String inner = SPAN.formatted(trace, 2, 1, endMs - 30, endMs, "m" + trace, "eu");
+        String outer = SPAN.formatted(trace, 1, 0, endMs - 90, endMs, "m" + trace, "eu");
+        for (String spans : trace == 1 ? List.of(inner + "," + outer) : List.of(inner, outer)) {
+          String export =
+              EXPORT.formatted(spans).replace(" \"flags\": 257,", "").replace("api", source);
+          eventually(() -> rig.node(1).api().send("POST", "/v1/traces", export.getBytes(UTF_8)));
+        }
+      }
+      long last = rig.now() + 1;
+      rig.awaitPublished(last);
+
+      JsonNode rollup = get(rig, "/v1/rollup?from=" + first + "&to=" + last);
+      assertThat(rollup.get("events").asInt()).isEqualTo(80);
+      assertThat(rollup.findValuesAsText("doubtful_events")).containsExactly("40");
     }
   }
 

@@ -37,11 +37,8 @@ final class NestingProcesses {
   }
 
   void add(SpanIds logged, long presentMs) {
-    for (int span = 0; span < logged.size(); span++) {
-      Nesting shown = logged.nestingOf(span);
-      if (shown != null) {
-        put(shown.process(), Math.max(shown.deepest(), deepestOf(shown.process())), presentMs);
-      }
+    for (Nesting shown : logged.nestingShown()) {
+      put(shown.process(), Math.max(shown.deepest(), deepestOf(shown.process())), presentMs);
     }
   }
 

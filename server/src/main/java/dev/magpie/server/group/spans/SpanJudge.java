@@ -6,7 +6,6 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Nesting;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
@@ -16,9 +15,7 @@ import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.group.retry.Account;
 import dev.magpie.server.group.retry.Accounts;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -106,8 +103,8 @@ public final class SpanJudge {
         fresh.add(span);
       }
     }
-    // A piece that came without spans is saved, since it tells that its source is live.
-    boolean saves = !fresh.isEmpty() || spans.records() == 0;
+    // A piece that came without spans is saved, since it tells that its source is live, or nests.
+    boolean saves = !fresh.isEmpty() || spans.size() == 0;
     return new NewSpans(
         saves ? eventsOf(batch, fresh, search).withSpans(idsOf(fresh, search, presentMs)) : null,
         rejectionOf(batch, tooOld, tooEarly));
@@ -139,18 +136,14 @@ public final class SpanJudge {
     SpanIds spans = search.spans();
     BiPredicate<byte[], Long> isFoundByTrace = memory.findsByTrace(search, presentMs);
     ByteSink ids = new ByteSink(SpanIds.BYTES_EACH * (fresh.size() + 1));
-    Set<Long> shownToNest = new HashSet<>();
     for (int span : fresh) {
       SpanIds.write(ids, spans.timeMs(span), spans.fingerprint(span));
       byte[] trace = spans.traceOf(span);
       if (trace != null && isFoundByTrace.test(trace, spans.timeMs(span))) {
         new Mark(Use.TRACE, 0, trace).writeTo(ids);
       }
-      Nesting nesting = spans.nestingOf(span);
-      if (nesting != null && nesting.deepest() > 0 && shownToNest.add(nesting.process())) {
-        nesting.toMark().writeTo(ids);
-      }
     }
+    spans.nestingShown().forEach(shown -> shown.toMark().writeTo(ids));
     return new SpanIds(ids.toBytes());
   }
 

@@ -128,7 +128,7 @@ public final class SpanMemory {
 
   private static boolean isIndexed(BatchId id, SpanIds spans, long presentMs) {
     return !Fingerprint.isSharedSource(id.source())
-        && spans.records() > 0
+        && (spans.size() > 0 || spans.hasPairingMarks())
         && spans.latestMs() <= presentMs + SpanFingerprints.DISTANT_MS
         && spans.winners().length == 0;
   }

@@ -104,7 +104,10 @@ public final class SavedBatches {
     Account account = accounts.accountOf(batch.retryInfo().token());
     spans.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
     // 0.5 also logged links between spans, even of a process that serves no requests.
-    if (!batch.spans().beginsWith(SpanIds.Use.DETAIL) && !HeldSpans.isRelease(batch.spans())) {
+    boolean isNews = batch.spans().size() == 0 && batch.spans().beginsWith(SpanIds.Use.NESTING);
+    if (!isNews
+        && !batch.spans().beginsWith(SpanIds.Use.DETAIL)
+        && !HeldSpans.isRelease(batch.spans())) {
       senders.noteExport(open.newest() - 1);
       spans.noteLive(batch.id().source(), open.newest() - 1, account);
     }
