@@ -38,7 +38,7 @@ class ViewLagScenariosTest {
     dropFolds(world, ask -> false);
 
     judge.demandAll();
-    assertThat(lagMs(world, ViewLane.DECLARED)).isLessThan(4000);
+    world.await("the views catch up", 10_000, () -> lagMs(world, ViewLane.DECLARED) == 0);
   }
 
   @Test

@@ -10,8 +10,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a column's numbers into what they stand for. A listed value is made once until {@link
- * #forget}, and a batch's own again only if many others came between. Not thread-safe.
+ * Turns a column's numbers into what they stand for. A listed value is made once, and a batch's own
+ * again only if many others came between. Not thread-safe.
  */
 final class ColumnReader<T, V> {
   private static final int OWN_PLACES = 64;
@@ -81,11 +81,6 @@ final class ColumnReader<T, V> {
       byList.put(column.listId(), known);
     }
     return known;
-  }
-
-  void forget() {
-    byList.clear();
-    bytes = 0;
   }
 
   long heapBytes() {

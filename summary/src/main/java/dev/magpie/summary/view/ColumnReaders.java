@@ -58,14 +58,6 @@ final class ColumnReaders {
     return value;
   }
 
-  /** That costs only time. */
-  void forget() {
-    tuples.forget();
-    merchants.forget();
-    shared.clear();
-    sharedBytes = 0;
-  }
-
   long heapBytes() {
     return 2048 + tuples.heapBytes() + merchants.heapBytes() + sharedBytes;
   }

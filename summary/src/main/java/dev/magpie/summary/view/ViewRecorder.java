@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records some views of one window's events, in bounded memory and at a bounded cost for each
@@ -23,8 +24,8 @@ public final class ViewRecorder {
   private static final long MOST_READER_BYTES = 8 << 20;
 
   private final List<ViewCounter> counters = new ArrayList<>();
-  private final ColumnReaders readers;
   private final long roomBytes;
+  private @Nullable ColumnReaders readers;
 
   public ViewRecorder(Collection<View> views) {
     this(views, AMPLE_BYTES);
@@ -41,7 +42,6 @@ public final class ViewRecorder {
     List<View> distinct = views.stream().distinct().toList();
     AtomicInteger conditions = new AtomicInteger();
     distinct.forEach(view -> counters.add(new ViewCounter(view, conditions::getAndIncrement)));
-    this.readers = new ColumnReaders(distinct);
     this.roomBytes = roomBytes;
   }
 
@@ -71,6 +71,7 @@ public final class ViewRecorder {
     }
     BitSet failed = batch.failed();
     for (int first = 0; first < batch.size(); first += EventRun.MAX_LENGTH) {
+      readers = readers == null ? new ColumnReaders(views()) : readers;
       EventRun run = new EventRun(batch, failed, readers, first);
       for (ViewCounter counter : counters) {
         counter.add(run);
@@ -81,8 +82,8 @@ public final class ViewRecorder {
 
   private void keepWithinRoom() {
     long readerRoom = readerRoomIn(roomBytes);
-    if (readers.heapBytes() > readerRoom) {
-      readers.forget();
+    if (readers != null && readers.heapBytes() > readerRoom) {
+      dropCaches();
     }
     boolean mayShrink = true;
     while (mayShrink && bytesOfBoundedViews() > roomBytes - readerRoom) {
@@ -120,13 +121,18 @@ public final class ViewRecorder {
   /** Stops recording the views that have had to drop rows, and lets go of them. */
   public void removeFlooded() {
     if (counters.removeIf(ViewCounter::isFlooded)) {
-      readers.forget();
+      dropCaches();
     }
+  }
+
+  /** Frees the memory that only makes adding quicker. */
+  public void dropCaches() {
+    readers = null;
   }
 
   /** At least what it holds on the heap. It is quick enough to ask after each batch. */
   public long heapBytes() {
-    long bytes = readers.heapBytes();
+    long bytes = 96 + (readers == null ? 0 : readers.heapBytes());
     for (ViewCounter counter : counters) {
       bytes += counter.heapBytes();
     }

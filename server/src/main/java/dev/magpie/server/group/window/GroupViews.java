@@ -24,7 +24,9 @@ public final class GroupViews {
   /** What was recorded of a sealed window, and the log's end as of the last seal. */
   public record Released(List<ViewRecorder> recorded, long sealedBelow, long end) {}
 
+  // After its result a window is kept for both of these.
   private static final long KEPT_MS = 10_000;
+  private static final long KEPT_WINDOWS = 3;
 
   /** The declared views, or the others. The two kinds are fetched at different times. */
   private final class Kind {
@@ -55,6 +57,11 @@ public final class GroupViews {
 
     Stream<ViewRecorder> release(long window, List<View> all) {
       List<View> views = among(all);
+      if (!views.isEmpty() && window <= outdated) {
+        // The fold is so far behind that what is recorded now would be outdated too. It needs the
+        // processor's time to catch up.
+        forgetThrough(reached + 1);
+      }
       if (views.isEmpty() || window < wholeFrom) {
         return Stream.of();
       }
@@ -73,6 +80,9 @@ public final class GroupViews {
   private final long roomBytes;
   private final List<Kind> kinds = List.of(new Kind(true), new Kind(false));
   private Supplier<List<View>> wanted = List::of;
+  private long reached = Long.MIN_VALUE;
+  // The windows up to this one were published too long ago to be kept.
+  private long outdated = Long.MIN_VALUE;
 
   /** {@code roomBytes} are for each recorder. */
   public GroupViews(Layout layout, long roomBytes) {
@@ -87,6 +97,7 @@ public final class GroupViews {
   }
 
   public void add(GroupEntry entry, List<LoggedBatch> batches) {
+    reached = entry.reached();
     for (Kind kind : kinds) {
       kind.add(entry, batches);
     }
@@ -140,7 +151,11 @@ public final class GroupViews {
 
   /** Views are fetched right after their result, unless the publisher has fallen behind. */
   public void notePublished(long window) {
-    kinds.forEach(kind -> kind.forgetThrough(window - 1 - KEPT_MS / layout.windowMs()));
+    outdated = window - 1 - Math.max(KEPT_WINDOWS, KEPT_MS / layout.windowMs());
+    for (Kind kind : kinds) {
+      kind.forgetThrough(outdated);
+      kind.recorders.headMap(window, true).values().forEach(ViewRecorder::dropCaches);
+    }
   }
 
   /**
