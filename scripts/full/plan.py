@@ -8,6 +8,7 @@ CORES = len(os.sched_getaffinity(0))
 # Work that no clock judges runs on the processor time that the other tests leave.
 IDLE = ("chrt", "--idle", "0")
 LOW = ("nice", "-n", "19")
+OWN_NETWORK = (os.path.abspath(f"{__file__}/../../own-network"),)
 
 # With the JVM's own settings, compiling takes more processor time than the simulation does.
 # See journal/decisions/testing/overlapping-stages.md.
@@ -81,6 +82,8 @@ STAGES: list[Stage] = [
         # Most wait for longer than they compute. The first three run their tests side by side.
         cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*.BackupSequencesTest": 4, "*.AnswerPropertiesTest": 4, "*": 1},
     ),
+    # AWS's library looks for credentials and regions on the network, unless it has none.
+    Tests("s3", LAST, OWN_NETWORK, patterns=("archive:*.S3StoreTest", "cli:*.ExportIT", "cli:*.S3BackupIT"), jvms=2, cores={"*.ExportIT": 5, "*": 3}),
     Tests("end-to-end", LAST + ("last-release",), patterns=("cli:*IT",), together=True),
     Tests(
         "deterministic",
