@@ -27,8 +27,24 @@ import java.util.regex.Pattern;
  * written last, by anyone, and always with the same bytes.
  */
 public final class Archive {
-  /** Whose events these are, and from which window on. It is written first. */
-  public record Origin(int format, String clusterId, Layout layout, long firstWindow) {}
+  /**
+   * Whose events these are, and from which window on. It is written first.
+   *
+   * @param wholeFrom see {@link Beginning}. It is 0 in an archive of 0.6
+   */
+  public record Origin(
+      int format, String clusterId, Layout layout, long firstWindow, long wholeFrom) {
+    /** Those of a file's gaps that are more than a late beginning of its group. */
+    public List<Contents.Gap> gapsIn(Contents contents) {
+      return contents.missing().stream()
+          .filter(gap -> gap.from() > firstWindow || gap.to() >= wholeFrom)
+          .toList();
+    }
+
+    long missingWindowsIn(Contents contents) {
+      return gapsIn(contents).stream().mapToLong(gap -> gap.to() - gap.from() + 1).sum();
+    }
+  }
 
   private static final int FORMAT = 1;
   private static final String ORIGIN = "archive.json";
@@ -60,9 +76,9 @@ public final class Archive {
     return Optional.of(new Archive(store, origin));
   }
 
-  /** Opens it for writing. The first window counts only if the archive is new. */
-  public static Archive openOrBegin(Store store, String clusterId, Layout layout, long firstWindow)
-      throws IOException {
+  /** Opens it for writing. The beginning counts only if the archive is new. */
+  public static Archive openOrBegin(
+      Store store, String clusterId, Layout layout, Beginning beginning) throws IOException {
     if (open(store, clusterId, layout).isEmpty()) {
       // With another first window, new files could overlap those that are there.
       if (!store.list("events").isEmpty() && store.get(ORIGIN).isEmpty()) {
@@ -70,7 +86,10 @@ public final class Archive {
             "%s has events but no %s; put that file back, or choose a new place"
                 .formatted(store, ORIGIN));
       }
-      store.putIfAbsent(ORIGIN, Json.toBytes(new Origin(FORMAT, clusterId, layout, firstWindow)));
+      store.putIfAbsent(
+          ORIGIN,
+          Json.toBytes(
+              new Origin(FORMAT, clusterId, layout, beginning.window(), beginning.wholeFrom())));
     }
     Archive archive = open(store, clusterId, layout).orElseThrow(() -> lacks(store, ORIGIN));
     // Some S3 servers ignore the condition without a word.
@@ -124,8 +143,10 @@ public final class Archive {
   /**
    * What a query would read in the hours of these windows, but for the files that rightly begin
    * with an earlier or a later one.
+   *
+   * @param ends by group, the window from which on an exporter may be writing
    */
-  List<String> filesAmong(long from, long to) throws IOException {
+  List<String> filesAmong(long from, long to, long[] ends) throws IOException {
     List<String> files = new ArrayList<>();
     for (OffsetDateTime hour = startOf(from).truncatedTo(ChronoUnit.HOURS);
         !hour.isAfter(startOf(to));
@@ -134,9 +155,11 @@ public final class Archive {
         String file = hourFolderOf(hour) + "/" + name;
         Matcher parts = FILE.matcher(name);
         long first = parts.matches() ? Long.parseLong(parts.group(1)) : from;
+        int group = parts.matches() ? Integer.parseInt(parts.group(2)) : ends.length;
         boolean isElsewhere =
-            (first < from || first > to)
-                && file.equals(fileName(Integer.parseInt(parts.group(2)), first));
+            group < ends.length
+                && (first < from || first > to || first >= ends[group])
+                && file.equals(fileName(group, first));
         if (name.endsWith(".parquet") && !isElsewhere) {
           files.add(file);
         }
@@ -145,12 +168,12 @@ public final class Archive {
     return files;
   }
 
-  /** The gaps that these groups' manifests name among these windows, by group and window. */
-  public long missingWindows(List<Integer> groups, long from, long to) throws IOException {
+  /** How many gaps these groups' manifests name among these windows. */
+  public long gapsAmong(List<Integer> groups, long from, long to) throws IOException {
     long missing = 0;
     for (int group : groups) {
       for (Manifest manifest : manifests(group, from, to)) {
-        missing += manifest.contents().missingWindows();
+        missing += manifest.contents().missing().size();
       }
     }
     return missing;

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
@@ -30,10 +31,18 @@ public final class ArchiveCheck {
   /**
    * The outcome.
    *
+   * @param to the last window that all groups were checked up to
    * @param windows those whose rows were held against a result, or against the cluster's events
    * @param replayedEvents how many of the events were compared with the cluster's, field by field
    */
-  public record Total(boolean ok, long windows, long events, long replayedEvents, long faults) {}
+  public record Total(
+      boolean ok,
+      long from,
+      long to,
+      long windows,
+      long events,
+      long replayedEvents,
+      long faults) {}
 
   private static final int WINDOWS_AT_ONCE = 10_000;
 
@@ -44,6 +53,8 @@ public final class ArchiveCheck {
   private final Consumer<String> report;
   private final KeptEvents kept;
   private final RangeSet<Long> unchecked = TreeRangeSet.create();
+  // By group, the first window that its files do not cover.
+  private final long[] ends;
   private long windows;
   private long events;
   private long replayedEvents;
@@ -51,32 +62,41 @@ public final class ArchiveCheck {
 
   /** For one run. It reports each fault, each gap, and each window that it could not check. */
   public ArchiveCheck(
-      Archive archive,
-      Source source,
-      Function<WindowResult, Judge> judges,
-      Consumer<String> report) {
+      Archive archive, Source source, Function<WindowResult, Judge> judges, Consumer<String> report)
+      throws IOException {
     this.archive = archive;
     this.source = source;
     this.judges = judges;
     this.report = report;
     layout = archive.origin().layout();
     kept = new KeptEvents(source, layout);
+    ends = new long[layout.groups()];
+    for (int group = 0; group < ends.length; group++) {
+      ends[group] = archive.resumeAt(group);
+    }
   }
 
-  /** The last window that every group's files have reached. */
-  public long lastWindow() throws IOException {
-    long next = Long.MAX_VALUE;
-    for (int group = 0; group < layout.groups(); group++) {
-      next = Math.min(next, archive.resumeAt(group));
-    }
-    return next - 1;
+  /**
+   * Checks every file from this window on. The groups of a running export end at different windows,
+   * so one that is behind the furthest by no more than so many is no fault.
+   */
+  public Total runToTheEnd(long from, long lagWindows, LongConsumer progress)
+      throws IOException, InterruptedException {
+    long furthest = Longs.max(ends) - 1;
+    return run(from, furthest, Math.max(from, furthest - lagWindows), progress);
   }
 
   /** It throws if the store or the cluster fails, which is no verdict. */
   public Total run(long from, long to, LongConsumer progress)
       throws IOException, InterruptedException {
+    return run(from, to, to, progress);
+  }
+
+  private Total run(long from, long to, long dueTo, LongConsumer progress)
+      throws IOException, InterruptedException {
     long first = Math.max(from, archive.origin().firstWindow());
-    long last = Math.min(to, lastWindow());
+    long last = Math.min(to, Longs.max(ends) - 1);
+    long common = Math.min(to, Longs.min(ends) - 1);
     if (from < first) {
       fault("the archive begins with window " + first);
     }
@@ -88,10 +108,12 @@ public final class ArchiveCheck {
           "the cluster has neither results nor events to check the rows of "
               + span(run.lowerEndpoint(), run.upperEndpoint() - 1));
     }
-    if (to > last || first > last) {
-      fault("not all groups are exported beyond window " + last);
+    if (common < Math.max(first, dueTo)) {
+      fault(
+          "not all groups are exported beyond window %s; group %s ends there"
+              .formatted(Longs.min(ends) - 1, Longs.indexOf(ends, Longs.min(ends))));
     }
-    return new Total(faults == 0, windows, events, replayedEvents, faults);
+    return new Total(faults == 0, first, common, windows, events, replayedEvents, faults);
   }
 
   private void checkPart(long from, long to, LongConsumer progress)
@@ -100,12 +122,13 @@ public final class ArchiveCheck {
       List<GroupRows> groups = new ArrayList<>();
       Set<String> listed = new HashSet<>();
       for (int group = 0; group < layout.groups(); group++) {
-        List<Manifest> manifests = archive.manifests(group, from, to);
-        checkChain(group, manifests, from, to);
+        long last = Math.min(to, ends[group] - 1);
+        List<Manifest> manifests = last < from ? List.of() : archive.manifests(group, from, last);
+        checkChain(group, manifests, from, last);
         manifests.forEach(manifest -> listed.add(manifest.file()));
         groups.add(closer.register(new GroupRows(archive, group, manifests, this::fault)));
       }
-      for (String file : archive.filesAmong(from, to)) {
+      for (String file : archive.filesAmong(from, to, ends)) {
         if (!listed.contains(file)) {
           fault("no manifest lists " + file + ", but a query would count its rows");
         }
@@ -126,7 +149,7 @@ public final class ArchiveCheck {
       }
       requireNone(group, next, contents.from() - 1);
       next = contents.to() + 1;
-      for (Contents.Gap gap : contents.missing()) {
+      for (Contents.Gap gap : archive.origin().gapsIn(contents)) {
         fault("group " + group + " lacks " + span(gap.from(), gap.to()) + ": " + gap.reason());
       }
     }

@@ -3,60 +3,69 @@ package dev.magpie.archive;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Gone;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
 
 /**
- * Where a new archive begins if nobody says: with the oldest events, but for those that would
- * expire before their turn came.
+ * Where a new archive begins. Each group's events expire by its own time served, so some groups may
+ * keep older ones than others.
  *
- * @param oldestKept if it lies before the window, the events between them are left out
+ * @param wholeFrom before this window, a group's files begin wherever its events still do
  */
-public record Beginning(long window, long oldestKept) {
-  public static Beginning of(Source source, ClusterSettings settings)
+public record Beginning(long window, long wholeFrom) {
+  public static Beginning at(long window) {
+    return new Beginning(window, window);
+  }
+
+  /**
+   * With the oldest events of any group, unless those are about to expire. An exporter that began
+   * with them would then meet one gap after another.
+   *
+   * @param warn is told of all that this leaves out
+   */
+  public static Beginning of(Source source, ClusterSettings settings, Consumer<String> warn)
       throws IOException, InterruptedException {
     long first = source.first();
     long latest = source.latest();
     long retained = settings.retentionMs() / settings.layout().windowMs();
-    long usual = latest - retained * 9 / 10;
-    long kept = oldestKept(source, settings, first, latest, usual);
-    // Events expire by the time served, in steps of up to an eighth of the retention. So far older
-    // ones are left only if the cluster was down, and if none has expired yet, they are in no
-    // hurry.
-    long safe = kept + retained / 4;
-    return new Beginning(
-        kept >= usual || (kept == first && safe < usual) ? kept : Math.min(safe, usual), kept);
-  }
-
-  /** All groups' events expire alike, so the first that answers speaks for all. */
-  private static long oldestKept(
-      Source source, ClusterSettings settings, long first, long latest, long usual)
-      throws IOException, InterruptedException {
-    for (int group = 0; ; group++) {
+    long usual = Math.max(first, latest - retained * 9 / 10);
+    LongSummaryStatistics kept = new LongSummaryStatistics();
+    for (int group = 0; group < settings.layout().groups(); group++) {
       try {
-        return oldestKept(source, group, first, latest).orElse(Math.max(first, usual));
+        kept.accept(oldestKept(source, group, first, usual, latest));
       } catch (IOException failure) {
-        if (group == settings.layout().groups() - 1) {
+        if (kept.getCount() == 0 && group == settings.layout().groups() - 1) {
           throw failure;
         }
+        warn.accept(
+            "Group %s does not answer. If it keeps older events than the others, they are left out."
+                .formatted(group));
       }
     }
+    // Logs are trimmed in steps, and so outlive the retention by up to three eighths.
+    boolean hasBeenDown = kept.getMin() < latest - retained - retained * 3 / 8;
+    if (kept.getMin() >= usual || kept.getMin() == first || hasBeenDown) {
+      return new Beginning(kept.getMin(), Math.max(usual, kept.getMax()));
+    }
+    warn.accept(
+        "Windows %s to %s are about to expire, so a new archive begins after them unless --from names them."
+            .formatted(kept.getMin(), usual - 1));
+    return new Beginning(usual, Math.max(usual, kept.getMax()));
   }
 
-  /** Empty if the node does not tell expired events from lost ones. */
-  static Optional<Long> oldestKept(Source source, int group, long first, long latest)
+  /** A window that a node calls gone without a reason may be lost, so it moves this no later. */
+  private static long oldestKept(Source source, int group, long first, long usual, long latest)
       throws IOException, InterruptedException {
     long low = first;
     long high = latest;
-    for (long asked = low; low < high; asked = low + (high - low) / 2) {
+    for (long asked = usual; low < high; asked = low + (high - low) / 2) {
       Gone why = source.gone(group, asked).orElse(null);
-      if (why == Gone.UNSTATED) {
-        return Optional.empty();
-      } else if (why == Gone.EXPIRED) {
+      if (why == Gone.EXPIRED || (why == Gone.UNSTATED && asked < usual)) {
         low = asked + 1;
       } else {
         high = asked;
       }
     }
-    return Optional.of(low);
+    return Math.min(low, latest);
   }
 }

@@ -25,8 +25,4 @@ public record Contents(
   long eventsIn(long window) {
     return windows.stream().filter(it -> it.window() == window).mapToLong(Count::events).sum();
   }
-
-  public long missingWindows() {
-    return missing.stream().mapToLong(gap -> gap.to() - gap.from() + 1).sum();
-  }
 }

@@ -62,6 +62,7 @@ public final class Exporter {
   private static final int TRIES = 5;
   private static final long PAUSE_MS = 1000;
 
+  private final Archive.Origin origin;
   private final Source source;
   private final Listener listener;
   private final List<GroupExport> groups = new ArrayList<>();
@@ -76,6 +77,7 @@ public final class Exporter {
   public Exporter(
       Archive archive, Source source, List<Integer> groups, long everyMs, Listener listener)
       throws IOException, InterruptedException {
+    origin = archive.origin();
     this.source = source;
     this.listener = listener;
     latest = new AtomicLong(source.latest());
@@ -200,7 +202,7 @@ public final class Exporter {
     files.incrementAndGet();
     events.addAndGet(manifest.contents().events());
     bytes.addAndGet(manifest.bytes());
-    missingWindows.addAndGet(manifest.contents().missingWindows());
+    missingWindows.addAndGet(origin.missingWindowsIn(manifest.contents()));
     listener.listed(manifest);
   }
 }

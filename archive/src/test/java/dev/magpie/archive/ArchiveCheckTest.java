@@ -18,6 +18,7 @@ import dev.magpie.protocol.SavedBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,6 +106,26 @@ class ArchiveCheckTest extends Exports {
     Files.copy(file, file.resolveSibling((FIRST + 2) + "-g0.parquet"));
 
     assertThat(faultsIn(dir)).hasSize(2).allMatch(fault -> fault.contains("no manifest lists"));
+  }
+
+  private List<String> faultsToTheEnd(long lagWindows) throws Exception {
+    List<String> faults = new ArrayList<>();
+    Archive archive = Archive.open(new FolderStore(dir), "c1", LAYOUT).orElseThrow();
+    new ArchiveCheck(archive, cluster, Counter::new, faults::add)
+        .runToTheEnd(FIRST, lagWindows, at -> {});
+    return faults;
+  }
+
+  @Test
+  void theFilesBeyondAGroupThatIsBehindAreCheckedToo() throws Exception {
+    exportAll();
+    // As if group 1's exporter had yet to list its last file, of one window.
+    Files.delete(dir.resolve("manifests/g1/2027-01-09/%012d.json".formatted(LAST)));
+    assertThat(faultsToTheEnd(1)).isEmpty();
+    assertThat(faultsToTheEnd(0)).singleElement().asString().contains("group 1 ends there");
+
+    Files.writeString(dir.resolve("events/date=2027-01-09/hour=00/" + LAST + "-g0.parquet"), "?");
+    assertThat(faultsToTheEnd(1)).singleElement().asString().contains("not as its manifest says");
   }
 
   @Test

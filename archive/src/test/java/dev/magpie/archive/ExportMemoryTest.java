@@ -63,7 +63,7 @@ class ExportMemoryTest {
 
     public static void main(String[] arguments) throws Exception {
       FolderStore store = new FolderStore(Path.of(arguments[0]));
-      Archive archive = Archive.openOrBegin(store, "c1", LAYOUT, FIRST);
+      Archive archive = Archive.openOrBegin(store, "c1", LAYOUT, Beginning.at(FIRST));
       new GroupExport(archive, new Flood(), 0, 60_000).step(FIRST, FIRST);
     }
 

@@ -111,7 +111,7 @@ class ExporterTest extends Exports {
 
   @Test
   void exportersShareTheGroupsAndOutlastAFailingStoreWhileWindowsAreStillToCome() throws Exception {
-    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, FIRST);
+    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, Beginning.at(FIRST));
     cluster.latest = FIRST + 6;
     // The first loses the answer to a file's write, and the second that to a manifest's.
     for (int group = 0; group < 2; group++) {
@@ -128,7 +128,7 @@ class ExporterTest extends Exports {
   @Tag("slow")
   void theLagGrowsWhileTheClusterCannotBeReached() throws Exception {
     cluster.latest = FIRST - 1;
-    Archive archive = Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, FIRST);
+    Archive archive = Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, Beginning.at(FIRST));
     Exporter exporter = new Exporter(archive, cluster, List.of(0), EVERY_MS, listener);
     cluster.cutOff = true;
     List<Long> lagsMs = new CopyOnWriteArrayList<>();
@@ -160,7 +160,7 @@ class ExporterTest extends Exports {
   @Test
   void aYearThatHasExpiredIsOneGapAndIsFoundQuickly() throws Exception {
     long yearAgo = FIRST - 3_000_000;
-    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, yearAgo);
+    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, Beginning.at(yearAgo));
     cluster.oldestKept = FIRST + 1;
     cluster.lost.add(FIRST + 4);
     exportAll();
@@ -304,7 +304,7 @@ class ExporterTest extends Exports {
         };
     // So that the sound group still has work when the other has given up.
     cluster.latest = FIRST + 6;
-    Archive archive = Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, FIRST);
+    Archive archive = Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, Beginning.at(FIRST));
     Exporter exporter = new Exporter(archive, cluster, List.of(0, 1), EVERY_MS, listener);
 
     assertThatThrownBy(
@@ -318,24 +318,51 @@ class ExporterTest extends Exports {
   }
 
   private Beginning beginningWithRetentionOf(long windows) throws Exception {
-    return Beginning.of(
-        cluster, new ClusterSettings(LAYOUT, "auto", "auto", 0, 1, windows * LAYOUT.windowMs()));
+    ClusterSettings settings =
+        new ClusterSettings(LAYOUT, "auto", "auto", 0, 1, windows * LAYOUT.windowMs());
+    return Beginning.of(cluster, settings, failures::add);
   }
 
-  @Test
-  void aNewArchiveBeginsWhereTheEventsDo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewArchiveBeginsWhereTheEventsDo(boolean isOld) throws Exception {
+    cluster.isOld = isOld;
     cluster.first = LAST - 1000;
     cluster.oldestResult = LAST;
     // They are young, or older than the retention since the cluster was down.
     assertThat(beginningWithRetentionOf(1_000_000).window()).isEqualTo(cluster.first);
     assertThat(beginningWithRetentionOf(100).window()).isEqualTo(cluster.first);
+    cluster.oldestKept = LAST - 200;
+    assertThat(beginningWithRetentionOf(100).window()).isEqualTo(LAST - 200);
+    assertThat(failures).isEmpty();
 
     cluster.oldestKept = LAST - 105;
-    assertThat(beginningWithRetentionOf(100)).isEqualTo(new Beginning(LAST - 90, LAST - 105));
-    // The retention was raised.
-    assertThat(beginningWithRetentionOf(1_000_000).window()).isEqualTo(LAST - 105);
+    cluster.longerInGroup1 = 25;
+    assertThat(beginningWithRetentionOf(100)).isEqualTo(Beginning.at(LAST - 90));
+    assertThat(failures).singleElement().asString().contains((LAST - 130) + " to " + (LAST - 91));
     cluster.oldestKept = LAST - 5;
+    cluster.longerInGroup1 = 0;
     assertThat(beginningWithRetentionOf(5).window()).isEqualTo(LAST - 4);
+  }
+
+  @Test
+  void aRetentionThatWasRaisedMakesNoGap() throws Exception {
+    cluster.oldestKept = FIRST + 3;
+    assertThat(beginningWithRetentionOf(1_000_000)).isEqualTo(Beginning.at(FIRST + 3));
+  }
+
+  @Test
+  void aGroupThatWasDownBeginsEarlierThanTheOthers() throws Exception {
+    cluster.first = 0;
+    cluster.oldestKept = LAST - 4;
+    cluster.longerInGroup1 = 7;
+    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, beginningWithRetentionOf(4));
+
+    exportAll();
+
+    Judge.assertHolds(dir, rowsWhere(row -> row.group() == 1 || row.window() >= LAST - 4));
+    assertThat(gapsOf(0)).containsExactly(new Contents.Gap(FIRST, LAST - 5, "expired"));
+    assertThat(faultsIn(dir)).isEmpty();
   }
 
   @Test
@@ -351,7 +378,7 @@ class ExporterTest extends Exports {
   void aPlaceThatIsNotSafeIsRefused() throws Exception {
     exportAll();
     Store folder = new FolderStore(dir);
-    assertThatThrownBy(() -> Archive.openOrBegin(folder, "c2", LAYOUT, FIRST))
+    assertThatThrownBy(() -> Archive.openOrBegin(folder, "c2", LAYOUT, Beginning.at(FIRST)))
         .hasMessageContaining("another cluster");
     Store overwriting =
         new WatchedStore(folder, step -> {}) {
@@ -360,10 +387,10 @@ class ExporterTest extends Exports {
             return true;
           }
         };
-    assertThatThrownBy(() -> Archive.openOrBegin(overwriting, "c1", LAYOUT, FIRST))
+    assertThatThrownBy(() -> Archive.openOrBegin(overwriting, "c1", LAYOUT, Beginning.at(FIRST)))
         .hasMessageContaining("If-None-Match");
     Files.delete(dir.resolve("archive.json"));
-    assertThatThrownBy(() -> Archive.openOrBegin(folder, "c1", LAYOUT, FIRST + 1))
+    assertThatThrownBy(() -> Archive.openOrBegin(folder, "c1", LAYOUT, Beginning.at(FIRST + 1)))
         .hasMessageContaining("has events but no archive.json");
   }
 }

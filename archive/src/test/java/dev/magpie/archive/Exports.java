@@ -27,7 +27,7 @@ abstract class Exports {
 
   /** One run of an exporter, a group after the other. */
   void export(Store store, long everyMs, long last) throws IOException {
-    Archive archive = Archive.openOrBegin(store, "c1", LAYOUT, FIRST);
+    Archive archive = Archive.openOrBegin(store, "c1", LAYOUT, Beginning.at(FIRST));
     for (int group = 0; group < LAYOUT.groups(); group++) {
       GroupExport export = new GroupExport(archive, cluster, group, everyMs);
       export.resume();
@@ -58,7 +58,7 @@ abstract class Exports {
   }
 
   /** The made-up results claim only a count. */
-  private static final class Counter implements ArchiveCheck.Judge {
+  static final class Counter implements ArchiveCheck.Judge {
     private long lacking;
 
     Counter(WindowResult result) {

@@ -45,6 +45,7 @@ final class MadeUpCluster implements Source {
   volatile long latest = LAST;
   volatile boolean cutOff;
   volatile long oldestKept = 0;
+  volatile long longerInGroup1;
   volatile long oldestResult = 0;
   volatile long first = FIRST;
 
@@ -129,7 +130,7 @@ final class MadeUpCluster implements Source {
   @Override
   public <T extends Consumer<SavedBatch>> T replay(int group, long from, long to, Supplier<T> sinks)
       throws IOException, Missing {
-    Optional<Gone> gone = gone(from, to);
+    Optional<Gone> gone = gone(group, from, to);
     if (gone.isPresent()) {
       throw new Missing(gone.get(), "an entry is lost");
     }
@@ -146,15 +147,16 @@ final class MadeUpCluster implements Source {
 
   @Override
   public Optional<Gone> gone(int group, long window) throws IOException {
-    return gone(window, window);
+    return gone(group, window, window);
   }
 
-  private Optional<Gone> gone(long from, long to) throws IOException {
+  private Optional<Gone> gone(int group, long from, long to) throws IOException {
+    boolean expired = from < oldestKept - (group == 1 ? longerInGroup1 : 0);
     replays.incrementAndGet();
     if (to > latest) {
       throw new AssertionError("window " + to + " may still get events");
-    } else if (from < oldestKept || lost.stream().anyMatch(at -> from <= at && at <= to)) {
-      return Optional.of(isOld ? Gone.UNSTATED : from < oldestKept ? Gone.EXPIRED : Gone.LOST);
+    } else if (expired || lost.stream().anyMatch(at -> from <= at && at <= to)) {
+      return Optional.of(isOld ? Gone.UNSTATED : expired ? Gone.EXPIRED : Gone.LOST);
     } else if (unreachable.stream().anyMatch(at -> from <= at && at <= to)) {
       throw new IOException("no answer");
     }

@@ -86,7 +86,7 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
    * @param backup differs whenever the contents do, so that two backups cannot be mixed
    * @param shape absent if there are no summaries
    * @param cutShort windows that lack events which only the old cluster counted. In order
-   * @param lostFrom the windows from this one up to the first piece were there, but are lost
+   * @param lostFrom the windows from this one up to the first result were there, but are lost
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Plan(

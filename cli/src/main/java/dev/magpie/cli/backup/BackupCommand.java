@@ -83,7 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
         held = backup.holdings();
         backup.removeIf(held::canDoWithout);
       }
-      Coverage all = Coverage.of(held, last + 1);
+      Coverage all = Coverage.of(held, backup.lostFrom(last + 1), last + 1);
       json.print(all, place + " holds " + all.describe(windowMs));
       List<String> faults = new ArrayList<>(fetcher.describeFailures(held));
       if (faults.isEmpty()) {

@@ -188,11 +188,19 @@ final class BackupFolder {
     return Optional.ofNullable(notes.past());
   }
 
-  /** From the first window that it knows of to the end of its last file, damaged or not. */
+  /** From its first file to the end of its last, damaged or not. */
   Range<Long> span() {
     long end = contents.parts().stream().mapToLong(part -> part.run().end()).max().orElse(0);
     long from = contents.parts().stream().mapToLong(part -> part.run().from()).min().orElse(0);
-    return Range.closedOpen(Math.min(from, past().map(Past::firstWindow).orElse(from)), end);
+    return Range.closedOpen(from, end);
+  }
+
+  /** The first window that it or a forebear's backup had and has lost, or else {@code end}. */
+  long lostFrom(long end) {
+    long inherited = past().map(Past::lostFrom).orElse(end);
+    return damage.keySet().stream()
+        .mapToLong(file -> file.run().from())
+        .reduce(Math.min(inherited, end), Math::min);
   }
 
   /** Finds out which files are damaged, and which windows the others cover. */

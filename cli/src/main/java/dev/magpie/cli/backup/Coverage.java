@@ -20,12 +20,10 @@ record Coverage(
     List<Windows> windows,
     List<Windows> lost,
     List<Windows> withoutSummaries) {
-  /** Windows between the last result and {@code end} count as lost too. */
-  static Coverage of(Holdings held, long end) {
-    return of(held, end, end);
-  }
-
-  /** So do those between {@code from} and the first result. */
+  /**
+   * Windows between {@code from} and the first result, and between the last and {@code end}, are
+   * lost.
+   */
   static Coverage of(Holdings held, long from, long end) {
     RangeSet<Long> results = held.covered(Kind.RESULTS);
     long first = results.isEmpty() ? from : Math.min(from, results.span().lowerEndpoint());

@@ -10,11 +10,13 @@ import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /** What {@code verify --archive} does. */
 final class ArchiveVerification {
@@ -23,7 +25,8 @@ final class ArchiveVerification {
   /** By default it checks all of the archive. Returns the exit status. */
   static int run(Store store, ClusterApi cluster, WindowOptions.Windows windows, JsonOption json)
       throws IOException, InterruptedException {
-    Layout layout = cluster.read(NodeApi::settings).layout();
+    ClusterSettings settings = cluster.read(NodeApi::settings);
+    Layout layout = settings.layout();
     Archive archive =
         Archive.open(store, Objects.requireNonNull(cluster.clusterId()), layout)
             .orElseThrow(() -> new IllegalArgumentException(store + " holds no archive"));
@@ -34,21 +37,27 @@ final class ArchiveVerification {
             result -> new RowJudge(layout, result),
             fault -> json.print(Map.of("fault", fault), TextTable.printable(fault)));
     long first = Objects.requireNonNullElse(windows.from(), archive.origin().firstWindow());
-    long last = windows.to() != null ? windows.to() : check.lastWindow();
+    // As for the alert about an exporter that is behind.
+    long lagWindows = settings.retentionMs() / layout.windowMs() / 2;
     ArchiveCheck.Total total;
     try (Activity activity = new Activity("Checking the archive")) {
-      total = check.run(first, last, at -> activity.update("Checking window " + at));
+      LongConsumer progress = at -> activity.update("Checking window " + at);
+      total =
+          windows.to() == null
+              ? check.runToTheEnd(first, lagWindows, progress)
+              : check.run(first, windows.to(), progress);
     }
     json.print(
         total,
         String.format(
             Locale.ROOT,
-            "%s: %,d windows, %,d events (%,d compared with the cluster's own), %,d faults",
+            "%s: %,d windows, %,d events (%,d compared with the cluster's own), %,d faults. All groups reach window %d.",
             Terminal.OUT.verdict(total.ok(), "ok", "FAILED"),
             total.windows(),
             total.events(),
             total.replayedEvents(),
-            total.faults()));
+            total.faults(),
+            total.to()));
     return total.ok() ? 0 : 1;
   }
 }

@@ -158,7 +158,7 @@ public final class ExportCommand implements Callable<Integer> {
             done.bytes()));
     // Who names a first window asks for all since then, also for what earlier runs were to export.
     if (done.missingWindows() > 0
-        || (windows.from() != null && archive.missingWindows(groups, windows.from(), last) > 0)) {
+        || (windows.from() != null && archive.gapsAmong(groups, windows.from(), last) > 0)) {
       throw new IOException("the archive has gaps, which its manifests name");
     }
     return 0;
@@ -186,17 +186,19 @@ public final class ExportCommand implements Callable<Integer> {
     String id = Objects.requireNonNull(cluster.clusterId());
     Optional<Long> begun =
         Archive.open(store, id, settings.layout()).map(it -> it.origin().firstWindow());
-    long first;
-    if (wanted == null) {
-      first = begun.isPresent() ? begun.get() : usualBeginning(source, settings);
+    Beginning beginning;
+    if (begun.isPresent() && (wanted == null || wanted >= begun.get())) {
+      beginning = Beginning.at(begun.get());
+    } else if (wanted == null) {
+      beginning = Beginning.of(source, settings, reporter::warn);
     } else {
-      first = begun.isPresent() && wanted >= begun.get() ? begun.get() : ownFrom(wanted, source);
+      beginning = Beginning.at(ownFrom(wanted, source));
     }
-    requireBeginning(store, begun.orElse(first), wanted == null ? Long.MAX_VALUE : first, last);
-    Archive archive = Archive.openOrBegin(store, id, settings.layout(), first);
+    long needed = wanted == null ? Long.MAX_VALUE : Math.max(wanted, beginning.window());
+    requireBeginning(store, begun.orElse(beginning.window()), needed, last);
+    Archive archive = Archive.openOrBegin(store, id, settings.layout(), beginning);
     // Another exporter may have begun it meanwhile.
-    requireBeginning(
-        store, archive.origin().firstWindow(), wanted == null ? Long.MAX_VALUE : first, last);
+    requireBeginning(store, archive.origin().firstWindow(), needed, last);
     return archive;
   }
 
@@ -217,17 +219,6 @@ public final class ExportCommand implements Callable<Integer> {
       reporter.warn("This cluster has no events from before its first window, " + first + ".");
     }
     return Math.max(wanted, first);
-  }
-
-  private long usualBeginning(Source source, ClusterSettings settings)
-      throws IOException, InterruptedException {
-    Beginning beginning = Beginning.of(source, settings);
-    if (beginning.oldestKept() < beginning.window()) {
-      reporter.warn(
-          "Windows %s to %s are about to expire, so a new archive begins after them unless --from names them."
-              .formatted(beginning.oldestKept(), beginning.window() - 1));
-    }
-    return beginning.window();
   }
 
   private long everyMs(ClusterSettings settings) {

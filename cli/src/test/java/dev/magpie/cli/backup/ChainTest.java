@@ -4,7 +4,9 @@ import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
@@ -85,6 +87,12 @@ class ChainTest extends MemoryClusters {
     for (MemoryCluster cluster : List.of(second, heirOf(second, 0))) {
       assertThat(firstHoursOf(cluster).missing())
           .containsExactly(new Missing(START, START + 1, Missing.LOST, List.of()));
+      assertThat(cluster.api.rollup(START + 1, START + 2).missing())
+          .containsExactly(new Missing(START + 1, START + 1, Missing.LOST, List.of()));
+      assertThatThrownBy(() -> cluster.api.result(START + 1))
+          .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.gone()).isEqualTo(Gone.LOST));
+      Path backup = elsewhere.resolve("of-" + cluster.firstWindow);
+      assertThat(cluster.backUpTo(backup).at("/lost/0/from").asLong()).isEqualTo(START);
     }
   }
 

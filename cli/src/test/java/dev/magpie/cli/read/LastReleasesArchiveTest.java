@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.archive.Archive;
 import dev.magpie.archive.ArchiveCheck;
+import dev.magpie.archive.Beginning;
 import dev.magpie.archive.Exporter;
 import dev.magpie.archive.Manifest;
 import dev.magpie.archive.Source;
@@ -52,7 +53,8 @@ class LastReleasesArchiveTest {
     Archive.Origin origin =
         Json.read(Files.readAllBytes(copy.resolve("archive.json")), Archive.Origin.class);
     layout = origin.layout();
-    archive = Archive.openOrBegin(new FolderStore(copy), origin.clusterId(), layout, 0);
+    archive =
+        Archive.openOrBegin(new FolderStore(copy), origin.clusterId(), layout, Beginning.at(0));
     Path file = RESOURCES.resolve("backup-0.6.0/results/1799606204-1799606222.ndjson.gz");
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
       results = new String(in.readAllBytes(), UTF_8);
@@ -66,7 +68,7 @@ class LastReleasesArchiveTest {
 
   @Test
   void itVerifiesAndGrows() throws Exception {
-    assertThat(checkTo(LAST)).isEqualTo(new ArchiveCheck.Total(true, 9, 420, 0, 0));
+    assertThat(checkTo(LAST)).isEqualTo(new ArchiveCheck.Total(true, FIRST, LAST, 9, 420, 0, 0));
 
     Exporter.Listener listener =
         new Exporter.Listener() {
@@ -80,7 +82,8 @@ class LastReleasesArchiveTest {
         };
     new Exporter(archive, cluster, List.of(0, 1), 60_000, listener).run(LAST + 1, now -> {});
 
-    assertThat(checkTo(LAST + 1)).isEqualTo(new ArchiveCheck.Total(true, 10, 421, 1, 0));
+    assertThat(checkTo(LAST + 1))
+        .isEqualTo(new ArchiveCheck.Total(true, FIRST, LAST + 1, 10, 421, 1, 0));
     assertThat(faults).isEmpty();
   }
 

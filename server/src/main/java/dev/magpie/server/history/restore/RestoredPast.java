@@ -141,7 +141,7 @@ public final class RestoredPast {
     if (own > context.firstWindow() || feed.latest() < own) {
       return own;
     }
-    return firstOf(Kind.RESULTS).orElse(own);
+    return lostFrom().orElse(firstOf(Kind.RESULTS).orElse(own));
   }
 
   /**
@@ -149,9 +149,18 @@ public final class RestoredPast {
    */
   public long oldestSummary() {
     long own = feed.oldestSummaryKept();
-    return own > context.firstWindow()
-        ? own
-        : firstOf(Kind.SUMMARIES).orElse(firstOf(Kind.HISTORY).isPresent() ? own : firstWindow());
+    if (own > context.firstWindow()) {
+      return own;
+    }
+    OptionalLong hours = firstOf(Kind.HISTORY);
+    long singles = firstOf(Kind.SUMMARIES).orElse(hours.isPresent() ? own : firstWindow());
+    return hours.orElse(singles) < singles
+        ? singles
+        : Math.min(singles, lostFrom().orElse(singles));
+  }
+
+  private Optional<Long> lostFrom() {
+    return restored.map(restore -> restore.plan().lostFrom());
   }
 
   private OptionalLong firstOf(Kind kind) {
