@@ -242,10 +242,11 @@ final class MemoryCluster implements AutoCloseable {
 
   /** The built-in view's answer. */
   Breakdown breakdown(Selection question, long from, long to) {
-    return views
-        .summaryOf(from, to, List.of(View.LABELS))
-        .join()
-        .breakdown(View.LABELS, question, from, to);
+    return breakdown(View.LABELS, question, from, to);
+  }
+
+  Breakdown breakdown(View view, Selection question, long from, long to) {
+    return views.summaryOf(from, to, List.of(view)).join().breakdown(view, question, from, to);
   }
 
   long next() {

@@ -9,8 +9,10 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.ViewDefinition;
+import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.latency.CountBounds;
 import dev.magpie.summary.view.Breakdown;
 import dev.magpie.summary.view.EventColumns;
 import dev.magpie.summary.view.Selection;
@@ -35,6 +37,7 @@ class ViewHistoryTest {
   private static final int HOUR = 12;
   private static final long START = 500_000L * HOUR;
   private static final Selection BY_VERSION = Selection.of("version");
+  private static final View DECLARED = View.of(Selection.of("version", "region"));
 
   private final List<MemoryCluster> clusters = new ArrayList<>();
   @TempDir Path folder;
@@ -79,6 +82,54 @@ class ViewHistoryTest {
     assertExact(heir, START, last, START + HOUR + 5);
     assertExact(heir, last - 3 * HOUR - 1, last - 2, START + HOUR + 5);
     assertThat(definitionsOf(heir)).containsExactly(pair);
+  }
+
+  /** As after an upgrade, the first hours have the declared view in the old logs. */
+  @Test
+  void aDeclaredViewIsWholeAcrossTheStartOfItsLaneAndThroughARestore() throws Exception {
+    MemoryCluster old = labelledFrom(START);
+    publish(old, 2 * HOUR + 5);
+    old.lanes = List.of(View.LABELS, DECLARED);
+    for (int i = 0; i < 3; i++) {
+      publish(old, 11 * HOUR + 1);
+      old.restart();
+    }
+    old.backUpTo(folder);
+    long last = old.next() - 1;
+    MemoryCluster heir = found(last + 1);
+    publish(heir, 2);
+    heir.restoreFrom(folder);
+
+    assertThat(old.stores.logs.firstIndex("views-declared").join()).isGreaterThan(5 * HOUR);
+    for (MemoryCluster cluster : List.of(old, heir)) {
+      assertExact(cluster, START, last, START);
+      assertDeclaredIsExact(cluster, START, last);
+      assertDeclaredIsExact(cluster, START + 2 * HOUR, START + 3 * HOUR - 1);
+      assertDeclaredIsExact(cluster, last - 3 * HOUR - 1, last - 2);
+    }
+  }
+
+  /**
+   * A deposed publisher's write may land after its heir has stored more windows in the old logs.
+   */
+  @Test
+  void aLaneThatBeginsAmongStoredWindowsCountsNoneTwice() throws Exception {
+    MemoryCluster cluster = labelledFrom(START);
+    publish(cluster, HOUR);
+    byte[] late = Json.toBytes(Map.of("from_window", START + 3));
+    cluster.stores.documents.write("declared-views", late, Documents.ABSENT).join();
+    cluster.lanes = List.of(View.LABELS, DECLARED);
+    cluster.restart();
+    publish(cluster, 2 * HOUR);
+
+    assertDeclaredIsExact(cluster, START, cluster.next() - 1);
+    assertDeclaredIsExact(cluster, START + 4, START + 5);
+  }
+
+  private static void assertDeclaredIsExact(MemoryCluster cluster, long from, long to) {
+    Breakdown answer = cluster.breakdown(DECLARED, DECLARED.selection(), from, to);
+    assertThat(answer.gaps()).isEmpty();
+    assertThat(answer.events()).isEqualTo(new CountBounds(eventsOf(from, to), eventsOf(from, to)));
   }
 
   @Test
@@ -157,7 +208,7 @@ class ViewHistoryTest {
   }
 
   private static ViewSummaries viewsOf(long window) {
-    ViewRecorder recorder = new ViewRecorder(List.of(View.LABELS));
+    ViewRecorder recorder = new ViewRecorder(List.of(View.LABELS, DECLARED));
     recorder.add(new Alike((int) eventsOf(window, window)));
     return recorder.summarize(window, ShardSet.of(0), 1);
   }
