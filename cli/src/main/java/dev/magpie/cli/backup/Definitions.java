@@ -89,11 +89,14 @@ record Definitions(List<String> displaced, List<String> failures) {
   }
 
   private static boolean countTheSame(ViewDefinition one, ViewDefinition other) {
-    return conditionsOf(one).equals(conditionsOf(other))
-        && (one.objective() != null && other.objective() != null
-            ? one.objective().underUs() == other.objective().underUs()
-            : (Set.copyOf(one.by()).equals(Set.copyOf(other.by()))
-                && Set.copyOf(one.merchants()).equals(Set.copyOf(other.merchants()))));
+    if (!conditionsOf(one).equals(conditionsOf(other))) {
+      return false;
+    }
+    if (one.objective() != null && other.objective() != null) {
+      return one.objective().underUs() == other.objective().underUs();
+    }
+    return Set.copyOf(one.by()).equals(Set.copyOf(other.by()))
+        && Set.copyOf(one.merchants()).equals(Set.copyOf(other.merchants()));
   }
 
   private static Map<String, Set<String>> conditionsOf(ViewDefinition definition) {

@@ -46,7 +46,8 @@ class AnswerPropertiesTest {
     SplittableRandom dice = new SplittableRandom(seed);
     // Few at once, since the worst of them leaves nothing to claim.
     Set<Trouble> troubles = EnumSet.noneOf(Trouble.class);
-    dice.ints(seed % 5, 0, Trouble.values().length).forEach(i -> troubles.add(Trouble.values()[i]));
+    List<Trouble> kinds = List.of(Trouble.values());
+    dice.ints(seed % 5, 0, kinds.size()).mapToObj(kinds::get).forEach(troubles::add);
     if (seed % 2 == 1) {
       troubles.add(Trouble.LATE);
     }
