@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +47,8 @@ public final class Archive {
 
   private static final int FORMAT = 1;
   private static final String ORIGIN = "archive.json";
+  private static final Pattern FOLDER =
+      Pattern.compile("events/date=\\d{4}-\\d\\d-\\d\\d(/hour=\\d\\d)?");
   private static final Pattern FILE = Pattern.compile("(\\d{1,14})-g(\\d{1,4})\\.parquet");
 
   private final Store store;
@@ -141,31 +142,46 @@ public final class Archive {
   }
 
   /**
-   * What a query would read in the hours of these windows, but for the files that rightly begin
-   * with an earlier or a later one.
+   * What a query would read in the hours of these windows or in strange folders, but for the files
+   * that rightly begin with an earlier or a later one.
    *
    * @param ends by group, the window from which on an exporter may be writing
    */
   List<String> filesAmong(long from, long to, long[] ends) throws IOException {
     List<String> files = new ArrayList<>();
-    for (OffsetDateTime hour = startOf(from).truncatedTo(ChronoUnit.HOURS);
-        !hour.isAfter(startOf(to));
-        hour = hour.plusHours(1)) {
-      for (String name : store.list(hourFolderOf(hour))) {
-        String file = hourFolderOf(hour) + "/" + name;
-        Matcher parts = FILE.matcher(name);
-        long first = parts.matches() ? Long.parseLong(parts.group(1)) : from;
-        int group = parts.matches() ? Integer.parseInt(parts.group(2)) : ends.length;
-        boolean isElsewhere =
-            group < ends.length
-                && (first < from || first > to || first >= ends[group])
-                && file.equals(fileName(group, first));
-        if (name.endsWith(".parquet") && !isElsewhere) {
-          files.add(file);
+    for (String day : foldersIn("events", from, to)) {
+      for (String hour : foldersIn(day, from, to)) {
+        for (String name : store.list(hour)) {
+          Matcher parts = FILE.matcher(name);
+          long first = parts.matches() ? Long.parseLong(parts.group(1)) : from;
+          int group = parts.matches() ? Integer.parseInt(parts.group(2)) : ends.length;
+          boolean isElsewhere =
+              group < ends.length
+                  && (first < from || first > to || first >= ends[group])
+                  && (hour + "/" + name).equals(fileName(group, first));
+          if (name.endsWith(".parquet") && !isElsewhere) {
+            files.add(hour + "/" + name);
+          }
         }
       }
     }
     return files;
+  }
+
+  /** Those of these windows' times, and any whose name has not the form of an exporter's. */
+  private List<String> foldersIn(String parent, long from, long to) throws IOException {
+    String first = hourFolderOf(startOf(from));
+    String last = hourFolderOf(startOf(to));
+    List<String> folders = new ArrayList<>();
+    for (String name : store.list(parent)) {
+      String folder = parent + "/" + name;
+      if (!FOLDER.matcher(folder).matches()
+          || first.startsWith(folder)
+          || (first.compareTo(folder) < 0 && folder.compareTo(last) <= 0)) {
+        folders.add(folder);
+      }
+    }
+    return folders;
   }
 
   /** How many gaps these groups' manifests name among these windows. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,6 +56,7 @@ public final class ArchiveCheck {
   private final RangeSet<Long> unchecked = TreeRangeSet.create();
   // By group, the first window that its files do not cover.
   private final long[] ends;
+  private final Set<String> unlisted = new HashSet<>();
   private long windows;
   private long events;
   private long replayedEvents;
@@ -129,7 +131,7 @@ public final class ArchiveCheck {
         groups.add(closer.register(new GroupRows(archive, group, manifests, this::fault)));
       }
       for (String file : archive.filesAmong(from, to, ends)) {
-        if (!listed.contains(file)) {
+        if (!listed.contains(file) && unlisted.add(file)) {
           fault("no manifest lists " + file + ", but a query would count its rows");
         }
       }
@@ -196,6 +198,27 @@ public final class ArchiveCheck {
           .forEach(this::fault);
     } else if (whole) {
       unchecked.add(Range.closedOpen(window, window + 1));
+    } else if (result.isPresent()) {
+      compareStatedCounts(result.get(), groups);
+    }
+  }
+
+  /**
+   * For a window with a faulty file, this tells whether a sound copy of that file would mend it.
+   */
+  private void compareStatedCounts(WindowResult result, List<GroupRows> groups) {
+    long stated = 0;
+    for (int group = 0; group < groups.size(); group++) {
+      OptionalLong count = groups.get(group).stated(result.window());
+      if (count.isEmpty()) {
+        return;
+      }
+      stated += Source.lacks(result, layout, group) ? 0 : count.getAsLong();
+    }
+    if (stated != result.events()) {
+      fault(
+          "window %s has %s events in the archive, and %s in its result"
+              .formatted(result.window(), stated, result.events()));
     }
   }
 

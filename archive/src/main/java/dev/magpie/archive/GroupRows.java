@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,14 @@ final class GroupRows implements Closeable {
       giveUp(manifest, wrong);
       return false;
     }
+  }
+
+  /** How many events a manifest states for the window that was last read, if one covers it. */
+  OptionalLong stated(long window) {
+    Contents contents = current == null ? null : current.contents();
+    return contents == null || contents.to() < window || !contents.missing().isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(contents.eventsIn(window));
   }
 
   private void open(Manifest manifest) throws IOException {

@@ -37,12 +37,14 @@ class ArchiveCheckTest extends Exports {
     Files.write(files.get(0), bytes);
     Files.delete(files.get(1));
     Files.delete(dir.resolve("manifests/g1/2027-01-09/%012d.json".formatted(FIRST + 5)));
+    cluster.save(0, FIRST, List.of(new Event(LAYOUT.startOf(FIRST), "m", "r", 1)));
     cluster.save(0, FIRST + 8, List.of(new Event(LAYOUT.startOf(FIRST + 8), "m", "r", 1)));
     assertThat(String.join("\n", faultsIn(dir)))
         .contains(
             FIRST + "-g0.parquet is not as its manifest says",
             "lacks events/date=2027-01-08/hour=23/" + FIRST + "-g1.parquet",
             "no manifest of group 1 covers windows " + (FIRST + 5) + " to " + (FIRST + 6),
+            "window " + FIRST + " has ",
             "window " + (FIRST + 8) + " has rows that refute its result",
             "not all groups are exported beyond window " + (LAST - 1));
   }
@@ -104,8 +106,10 @@ class ArchiveCheckTest extends Exports {
     Path file = Judge.filesIn(dir.resolve("events")).get(0);
     Files.copy(file, file.resolveSibling("copy.parquet"));
     Files.copy(file, file.resolveSibling((FIRST + 2) + "-g0.parquet"));
+    Path folder = Files.createDirectories(dir.resolve("events/date=2027-01-08 copy/hour=23"));
+    Files.copy(file, folder.resolve(file.getFileName()));
 
-    assertThat(faultsIn(dir)).hasSize(2).allMatch(fault -> fault.contains("no manifest lists"));
+    assertThat(faultsIn(dir)).hasSize(3).allMatch(fault -> fault.contains("no manifest lists"));
   }
 
   private List<String> faultsToTheEnd(long lagWindows) throws Exception {

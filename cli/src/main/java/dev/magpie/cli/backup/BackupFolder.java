@@ -92,9 +92,11 @@ final class BackupFolder {
   /**
    * @param dropped no file that was ever unlisted ends later, or has a higher revision. A run that
    *     was paused may yet delete such a file, so no new one takes its name
+   * @param former by objective, its {@link ViewDefinition#former} definitions
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  private record Notes(@Nullable Past past, @Nullable Dropped dropped) {}
+  private record Notes(
+      @Nullable Past past, @Nullable Dropped dropped, Map<String, List<String>> former) {}
 
   private record Dropped(long end, int revision) {}
 
@@ -112,7 +114,7 @@ final class BackupFolder {
   private final SortedMap<String, List<Windows>> gaps = new TreeMap<>();
   private final Map<Part, String> damage = new LinkedHashMap<>();
   private Contents contents;
-  private Notes notes = new Notes(null, null);
+  private Notes notes = new Notes(null, null, Map.of());
   private boolean barsEarlierReleases;
   private @Nullable Part openFile;
   private List<String> openLines = List.of();
@@ -318,7 +320,23 @@ final class BackupFolder {
     update(contents.shape(), contents.parts(), true);
   }
 
-  void setViews(List<ViewDefinition> views) throws IOException {
+  List<ViewDefinition> views() {
+    return Objects.requireNonNullElse(contents.views(), List.<ViewDefinition>of()).stream()
+        .map(
+            one ->
+                one.objective() == null
+                    ? one
+                    : one.withFormer(notes.former().getOrDefault(one.name(), List.of())))
+        .toList();
+  }
+
+  void setViews(List<ViewDefinition> defined) throws IOException {
+    Map<String, List<String>> former = new TreeMap<>();
+    defined.stream()
+        .filter(one -> !one.former().isEmpty())
+        .forEach(one -> former.put(one.name(), one.former()));
+    notes = new Notes(notes.past(), notes.dropped(), former);
+    List<ViewDefinition> views = defined.stream().map(one -> one.withFormer(List.of())).toList();
     Contents old = contents;
     contents =
         new Contents(
@@ -329,7 +347,7 @@ final class BackupFolder {
   /** Earlier releases are barred only once the cluster can no longer go back to them. */
   void setPast(Past past, boolean isFinalized) throws IOException {
     if (!past.equals(notes.past()) || (isFinalized && !barsEarlierReleases)) {
-      notes = new Notes(past, notes.dropped());
+      notes = new Notes(past, notes.dropped(), notes.former());
       barsEarlierReleases |= isFinalized;
       writeManifest();
     }
@@ -361,7 +379,8 @@ final class BackupFolder {
         new Notes(
             notes.past(),
             new Dropped(
-                Math.max(old.end(), part.run().end()), Math.max(old.revision(), part.revision())));
+                Math.max(old.end(), part.run().end()), Math.max(old.revision(), part.revision())),
+            notes.former());
   }
 
   private void update(@Nullable Shape shape, List<Part> parts, boolean finished)

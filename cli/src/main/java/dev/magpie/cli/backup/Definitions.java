@@ -54,6 +54,11 @@ record Definitions(List<String> displaced, List<String> failures) {
       }
       ViewDefinition kept = own.orElse(one);
       long from = isDisplaced ? kept.fromWindow() : Math.min(kept.fromWindow(), one.fromWindow());
+      if (countTheSame(kept, one)
+          && !one.merchants().isEmpty()
+          && !Set.copyOf(one.merchants()).equals(Set.copyOf(kept.merchants()))) {
+        outcome.displaced.add("the merchants of " + titleOf(one));
+      }
       if (own.isEmpty() || from < kept.fromWindow() || !former.isEmpty()) {
         put(cluster, kept.from(from).withFormer(former))
             .ifPresent(why -> outcome.failures.add("it did not take " + titleOf(one) + ": " + why));

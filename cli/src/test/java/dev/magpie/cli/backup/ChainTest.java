@@ -4,6 +4,7 @@ import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
@@ -155,8 +156,10 @@ class ChainTest extends MemoryClusters {
         .hasMessageContaining("is damaged");
   }
 
-  private static void define(MemoryCluster cluster, String name, long underUs) throws IOException {
-    Map<String, ?> objective = Map.of("under_us", underUs, "target", 0.99, "period_ms", MONTH_MS);
+  private static void define(MemoryCluster cluster, String name, long underUs, String... merchants)
+      throws IOException {
+    Map<String, ?> objective =
+        Map.of("under_us", underUs, "target", 0.99, "period_ms", MONTH_MS, "merchants", merchants);
     cluster.api.send("PUT", "/v1/slos/" + name, Json.toBytes(objective));
   }
 
@@ -181,6 +184,37 @@ class ChainTest extends MemoryClusters {
     for (MemoryCluster cluster : List.of(second, heirOf(second, 1))) {
       assertThat(firstWindowsOf(cluster)).containsExactly(START, START + HOUR);
     }
+  }
+
+  @Test
+  void anObjectivesMerchantsThatAreLeftOutAreNamed() throws Exception {
+    MemoryCluster first = found(START, MONTH_MS);
+    define(first, "fast", 1000, "a", "b");
+    publish(first, HOUR, 1);
+    first.backUpTo(folder);
+    MemoryCluster second = heirAt(START + HOUR);
+    define(second, "fast", 1000, "b", "c");
+
+    Definitions outcome =
+        Definitions.restore(
+            new ClusterApi(List.of(second.api.url())),
+            BackupFolder.open(new FolderPlace(folder)).views());
+
+    assertThat(outcome.displaced()).containsExactly("the merchants of the objective fast");
+    assertThat(firstWindowsOf(second)).containsExactly(START);
+  }
+
+  @Test
+  void theContentsHaveNoFieldThatWouldSpoilTheLastReleasesChecksum() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    define(cluster, "fast", 1000);
+    publish(cluster, 1, 1);
+    define(cluster, "fast", 2000);
+    cluster.backUpTo(folder);
+
+    BackupFolder backup = BackupFolder.open(new FolderPlace(folder));
+    assertThat(backup.views().get(0).former()).hasSize(1);
+    assertThat(Json.MAPPER.valueToTree(backup.contents()).toString()).doesNotContain("former");
   }
 
   @Test
