@@ -182,9 +182,7 @@ export class Backlog {
         await this.#keeper.submit(() => this.#folder.remove(file));
         this.#outbox.settleSpooled(position, file.events, file.sentAs ? "unknown" : "dropped", failure.message);
       } else if (failure instanceof FileGone) {
-        if (file.leftIn) this.#outbox.adopt(-file.events);
-        else this.#outbox.settleSpooled(position, file.events, "unknown", failure.message);
-        this.#leaveSession();
+        this.#noteGone(entry, file.events, failure);
       } else {
         this.#queues[2].push(entry);
         return this.#fail("cannot use its spool", failure);
@@ -193,8 +191,15 @@ export class Backlog {
     }
   }
 
-  /** For a file that may have a number, which a later batch of this session would call settled. */
-  #leaveSession() {
+  /**
+   * @param {Entry} entry
+   * @param {number} events
+   * @param {FileGone} reason
+   */
+  #noteGone({ file, position }, events, reason) {
+    if (file.leftIn) this.#outbox.adopt(-events);
+    else this.#outbox.settleSpooled(position, events, "unknown", reason.message);
+    // If it had got a number, a later batch of this session would call it settled.
     [this.#session, this.#sequence] = [randomToken(), 0];
   }
 
@@ -317,8 +322,8 @@ export class Backlog {
     try {
       this.#requeue(entry, parts, await this.#keeper.call(() => this.#folder.settle(file, parts)));
     } catch (failure) {
-      this.#outbox.settleSpooled(position, count, "unknown", String(failure));
-      this.#leaveSession();
+      if (!(failure instanceof FileGone)) throw failure;
+      this.#noteGone(entry, count, failure);
     }
     this.#outbox.settleSpooled(position, file.events - answer.saved - count, fate, answer.detail);
     this.#outbox.saveSpooled(position, answer);

@@ -1,134 +1,51 @@
 // Makes the spool's calls to the disk in a small process of its own. Node's own calls would queue behind the application's in its pool of threads,
 // and a process cannot exit while one of its threads waits for a disk that hangs.
 import { spawn } from "node:child_process";
-import { Worker } from "node:worker_threads";
+import { diskCalls } from "./disk-calls.js";
 
-/** @import { Server } from "node:net" */
+/** @import { ChildProcess } from "node:child_process" */
+/** @import { Settings } from "./settings.js" */
+/** @typedef {ReturnType<typeof diskCalls>} Calls */
 /** @typedef {{close(): void, unref(): void}} Handle */
-/** @typedef {ReturnType<typeof serve>} Calls */
 /** @typedef {{id: number, value?: unknown, failure?: {message: string, code: string | undefined}}} Answer */
-
-/** The other process's whole program. It is sent as text, so that it survives a bundler, and may use nothing around it. */
-function serve() {
-  const fs = process.getBuiltinModule("node:fs");
-  const net = process.getBuiltinModule("node:net");
-  const { basename, dirname } = process.getBuiltinModule("node:path");
-  const { parentPort } = process.getBuiltinModule("node:worker_threads");
-  const isWindows = process.platform === "win32";
-  /** @type {Map<string, Server>} */
-  const locks = new Map();
-
-  const calls = {
-    /** @param {string} path */
-    list: (path) => fs.readdirSync(path).sort(),
-    /** @param {string} path */
-    stat(path) {
-      const stat = fs.lstatSync(path, { throwIfNoEntry: false });
-      return stat && { user: stat.uid, timeMs: stat.mtimeMs };
-    },
-    /** @param {string} path */
-    kindOfDisk: (path) => fs.statfsSync(path).type >>> 0,
-    /** @param {string} path */
-    read: (path) => fs.readFileSync(path),
-    /** @type {(path: string, data: Buffer) => void} */
-    write: (path, data) => fs.writeFileSync(path, data, { flush: true }),
-    /** @type {(from: string, to: string) => void} */
-    rename: (from, to) => fs.renameSync(from, to),
-    /** @param {string} path */
-    remove: (path) => fs.unlinkSync(path),
-    /** @type {(path: string, recursive: boolean) => string | undefined} gives the first that it has made */
-    makeFolder: (path, recursive) => fs.mkdirSync(path, { recursive, mode: 0o700 }),
-    /** @param {string} path */
-    removeFolder: (path) => fs.rmdirSync(path),
-    /** @param {string} path */
-    syncFolder(path) {
-      const descriptor = fs.openSync(path, "r");
-      try {
-        fs.fsyncSync(descriptor);
-      } finally {
-        fs.closeSync(descriptor);
-      }
-    },
-    /**
-     * A socket's address holds about 100 bytes, and Node cuts a longer one.
-     * @param {string} path
-     */
-    addressOf(path) {
-      if (isWindows) return `\\\\.\\pipe\\magpie-${basename(path)}`;
-      if (Buffer.byteLength(path) <= 100) return path;
-      process.chdir(dirname(path));
-      return basename(path);
-    },
-    /**
-     * Node has no file locks, so a lock is a listening socket. It listens as the draft, so one that is found dead under its own name stays dead.
-     * @type {(path: string, draft: string) => Promise<void>}
-     */
-    async lock(path, draft) {
-      const server = net.createServer((socket) => socket.destroy());
-      await new Promise((resolve, reject) => server.on("error", reject).listen({ path: calls.addressOf(isWindows ? path : draft), exclusive: true }, () => resolve(0)));
-      try {
-        if (!isWindows) fs.renameSync(draft, path);
-      } catch (failure) {
-        server.close();
-        throw failure;
-      }
-      locks.set(path, server);
-    },
-    /** @param {string} path */
-    unlock(path) {
-      locks.get(path)?.close();
-      locks.delete(path);
-      fs.rmSync(path, { force: true });
-    },
-    /** @type {(path: string) => Promise<void>} it fails unless the lock is held */
-    knock: (path) => new Promise((resolve, reject) => {
-      const socket = net.connect(calls.addressOf(path), () => resolve(void socket.destroy())).on("error", reject);
-    }),
-  };
-
-  (parentPort ?? process).on("message", async (/** @type {{id: number, name: keyof typeof calls, given: [never, never]}} */ { id, name, given }) => {
-    /** @type {Answer} */
-    const answer = { id };
-    try {
-      answer.value = await calls[name](...given);
-    } catch (failure) {
-      const { message, code } = /** @type {NodeJS.ErrnoException} */ (failure);
-      answer.failure = { message, code };
-    }
-    // The client holds its lock too, in case this process is killed. It gets the bare handle, since a worker of a cluster would ask its primary for a server.
-    const lock = name === "lock" && !isWindows ? locks.get(given[0]) : undefined;
-    if (parentPort) parentPort.postMessage(answer);
-    else process.send?.(answer, lock && Reflect.get(lock, "_handle"), undefined, () => {});
-  });
-  // It ends with the application, which may still need it after a signal to both.
-  if (!parentPort) for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => {});
-  process.on("disconnect", () => process.exit());
-  return calls;
-}
 
 /** @type {Map<string, Disk>} */
 const disks = new Map();
 
-/** The clients of one spool share it. It keeps no process alive. */
+export const currentUser = () => process.geteuid?.() ?? 0;
+
+/** The clients of one spool share it. Its process does not keep this one alive. */
 export class Disk {
   #spool;
+  #warn;
   #users = 0;
   #lastId = 0;
-  /** @type {{send: (message: object) => void, end: () => void} | undefined} */
+  /** @type {{child: ChildProcess, user: number, isReady: Promise<unknown>} | undefined} */
   #helper;
-  /** @type {Map<number, (answer: Answer, lock?: Handle) => void>} */
+  /** @type {Calls | undefined} once it is known that no process can make them */
+  #ownCalls;
+  /** @type {number | undefined} the user as whom one has run */
+  #workedFor;
+  /** @type {Map<number, {child: ChildProcess, take: (answer: Answer) => void}>} */
   #waiting = new Map();
   /** @type {Map<unknown, Handle>} */
   #locks = new Map();
 
-  /** @param {string} spool */
-  constructor(spool) {
+  /**
+   * @param {string} spool
+   * @param {Settings["warn"]} warn
+   */
+  constructor(spool, warn) {
     this.#spool = spool;
+    this.#warn = warn;
   }
 
-  /** @param {string} spool */
-  static open(spool) {
-    const disk = disks.get(spool) ?? new Disk(spool);
+  /**
+   * @param {string} spool
+   * @param {Settings["warn"]} warn
+   */
+  static open(spool, warn) {
+    const disk = disks.get(spool) ?? new Disk(spool, warn);
     disks.set(spool, disk);
     disk.#users++;
     return disk;
@@ -137,7 +54,7 @@ export class Disk {
   close() {
     if (--this.#users > 0) return;
     disks.delete(this.#spool);
-    this.#helper?.end();
+    this.#dismiss();
   }
 
   /**
@@ -146,58 +63,83 @@ export class Disk {
    * @param {Parameters<Calls[Name]>} given
    * @returns {Promise<Awaited<ReturnType<Calls[Name]>>>}
    */
-  call(name, ...given) {
-    return new Promise((resolve, reject) => {
-      if (name === "unlock") {
-        this.#locks.get(given[0])?.close();
-        this.#locks.delete(given[0]);
-      }
-      const [id, helper] = [++this.#lastId, (this.#helper ??= this.#start())];
-      this.#waiting.set(id, ({ value, failure }, lock) => {
-        this.#waiting.delete(id);
-        lock?.unref();
-        if (lock) this.#locks.set(given[0], lock);
-        if (failure) reject(Object.assign(new Error(failure.message), { code: failure.code }));
-        else resolve(/** @type {Awaited<ReturnType<Calls[Name]>>} */ (value));
-      });
-      helper.send({ id, name, given });
-    });
+  async call(name, ...given) {
+    if (name === "unlock") {
+      this.#locks.get(given[0])?.close();
+      this.#locks.delete(given[0]);
+    }
+    const child = await this.#child();
+    return child ? this.#ask(child, name, given) : Reflect.apply(/** @type {Calls} */ (this.#ownCalls)[name], undefined, given);
+  }
+
+  /** There is none if the first cannot run, as in one executable, without the permission, or where a bundler has changed its program. */
+  async #child() {
+    if (this.#ownCalls) return undefined;
+    // An application that gives up its rights must not keep them here.
+    if (this.#helper?.user !== currentUser() && this.#waiting.size === 0) this.#dismiss();
+    try {
+      const helper = (this.#helper ??= this.#start());
+      await helper.isReady;
+      this.#workedFor = helper.user;
+      return helper.child;
+    } catch (failure) {
+      this.#dismiss();
+      if (this.#workedFor === currentUser()) throw failure;
+      this.#warn("uses its spool through Node's pool of threads", `a busy pool can delay it, and a disk that hangs the exit. ${failure}`);
+      this.#ownCalls ??= diskCalls(false);
+      return undefined;
+    }
   }
 
   #start() {
-    const program = `(${serve})()`;
-    /** @type {(answer: Answer, lock?: Handle) => void} */
-    const answered = (answer, lock) => this.#waiting.get(answer.id)?.(answer, lock);
-    /** @param {unknown} reason */
-    const ended = (reason) => {
-      if (this.#helper !== helper) return;
-      this.#helper = undefined;
-      for (const id of [...this.#waiting.keys()]) answered({ id, failure: { message: `the process that uses its disk has ended: ${reason}`, code: undefined } });
-    };
-    const helper = isOneExecutable() ? inThread(program, answered, ended) : inProcess(program, answered, ended);
-    return helper;
+    if ("pkg" in process || process.getBuiltinModule("node:sea").isSea()) throw new Error("it has no node to start");
+    const env = { ...process.env, NODE_OPTIONS: "", UV_THREADPOOL_SIZE: "4", ELECTRON_RUN_AS_NODE: "1" };
+    const words = ["--title=magpie-spool", "-e", `(${diskCalls})(true)`];
+    const child = spawn(process.execPath, words, { env, stdio: ["ignore", "ignore", "ignore", "ipc"], serialization: "advanced", windowsHide: true });
+    child.on("message", (/** @type {Answer & {lock?: string}} */ answer, /** @type {Handle | undefined} */ handle) => {
+      handle?.unref();
+      if (handle) this.#locks.set(answer.lock, handle);
+      else this.#waiting.get(answer.id)?.take(answer);
+    });
+    child.on("error", (failure) => this.#ended(child, failure)).on("exit", (status, signal) => this.#ended(child, signal ?? status)).unref();
+    child.channel?.unref();
+    return { child, user: currentUser(), isReady: this.#ask(child, "greet", []) };
   }
-}
 
-/** Such a program has no `node` to start. */
-const isOneExecutable = () => "pkg" in process || process.getBuiltinModule("node:sea").isSea();
+  /**
+   * @param {ChildProcess} child
+   * @param {string} name
+   * @param {unknown[]} given
+   * @returns {Promise<any>}
+   */
+  #ask(child, name, given) {
+    return new Promise((resolve, reject) => {
+      const id = ++this.#lastId;
+      /** @param {Answer} answer */
+      const take = ({ value, failure }) => {
+        this.#waiting.delete(id);
+        if (failure) reject(Object.assign(new Error(failure.message), { code: failure.code }));
+        else resolve(value);
+      };
+      this.#waiting.set(id, { child, take });
+      child.send?.({ id, name, given }, (failure) => failure && this.#ended(child, failure));
+    });
+  }
 
-/** @typedef {(program: string, answered: (answer: Answer, lock?: Handle) => void, ended: (reason: unknown) => void) => {send: (message: object) => void, end: () => void}} Starter */
+  /**
+   * @param {ChildProcess} child
+   * @param {unknown} reason
+   */
+  #ended(child, reason) {
+    if (this.#helper?.child === child) this.#helper = undefined;
+    const failure = { message: `the process for its disk has ended: ${reason}`, code: undefined };
+    for (const [id, call] of this.#waiting) if (call.child === child) call.take({ id, failure });
+  }
 
-/** @type {Starter} */
-function inProcess(program, answered, ended) {
-  const env = { ...process.env, NODE_OPTIONS: "", ELECTRON_RUN_AS_NODE: "1" };
-  const child = spawn(process.execPath, ["--title=magpie-spool", "-e", program], { env, stdio: ["ignore", "ignore", "ignore", "ipc"], serialization: "advanced", windowsHide: true });
-  child.on("message", answered).on("error", ended).on("exit", (status, signal) => ended(signal ?? status)).unref();
-  child.channel?.unref();
-  return { send: (message) => void child.send?.(message, () => {}), end: () => void (child.connected && child.disconnect()) };
-}
-
-/** @type {Starter} */
-function inThread(program, answered, ended) {
-  const worker = new Worker(program, { eval: true, execArgv: [] });
-  worker.on("message", answered).on("error", ended).on("exit", ended).unref();
-  return { send: (message) => worker.postMessage(message), end: () => void worker.terminate() };
+  #dismiss() {
+    if (this.#helper?.child.connected) this.#helper.child.disconnect();
+    this.#helper = undefined;
+  }
 }
 
 /** @type {(failure: unknown, ...codes: string[]) => boolean} */

@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { basename, dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "./clock.js";
-import { Disk, hasCode, ignore } from "./disk.js";
+import { currentUser, Disk, hasCode, ignore } from "./disk.js";
 import { decodeContent, diskBytes, encodeContent, fileFor, nameOf, parseName, randomToken } from "./spool-file.js";
 
 /** @import { ClusterPin } from "./nodes.js" */
@@ -22,8 +22,8 @@ const SHARED_DISKS = [0x6969, 0xff534d42, 0xfe534d42, 0x00c36400, 0x01021997, 0x
 export class FileGone extends Error {}
 
 export class Folder {
-  /** As the file system sees this process. */
-  user = process.geteuid?.() ?? 0;
+  /** @type {Map<number, number | undefined>} how the file system has seen each user that this process has run as */
+  #users = new Map();
   #mostBytes;
   #pin;
   #warn;
@@ -45,7 +45,7 @@ export class Folder {
    */
   constructor(spool, { source, spoolBytes, warn }, pin) {
     this.spool = spool;
-    this.disk = Disk.open(spool);
+    this.disk = Disk.open(spool, warn);
     /** The names of all the source's folders and locks begin with this. */
     this.stem = join(spool, `node-${createHash("sha256").update(source).digest("hex").slice(0, 16)}`);
     this.path = this.#newOwner();
@@ -57,6 +57,10 @@ export class Folder {
   /** As folders' names have it. */
   cluster() {
     return this.#pin.cluster?.replace(/[^A-Za-z0-9_-]/g, "_").slice(0, 64);
+  }
+
+  user() {
+    return this.#users.get(currentUser()) ?? currentUser();
   }
 
   /** Throws unless files can be locked, written and synced. It leaves nothing behind, since the next process may be another user's. */
@@ -117,6 +121,7 @@ export class Folder {
    */
   async makeNew(file) {
     const renamed = { ...file, sentAs: undefined };
+    if (file.leftIn) this.#changed.add(file.leftIn);
     await this.#persist(() => this.#move(this.#pathOf(file), this.#pathOf(renamed)));
     await this.#persist(() => this.sync());
     return renamed;
@@ -133,7 +138,7 @@ export class Folder {
   /** A new folder's parent is synced only here, so that a slow disk gets the first file sooner. */
   async sync() {
     await this.#noteCluster();
-    await this.syncFolder(this.path).catch(throwAsGone);
+    if (this.#owner) await this.syncFolder(this.path).catch(throwAsGone);
     for (const folder of this.#changed) {
       await this.syncFolder(folder).catch(ignore("ENOENT"));
       this.#changed.delete(folder);
@@ -166,6 +171,7 @@ export class Folder {
    * @param {Content[]} parts
    */
   async replace(file, parts) {
+    if (file.leftIn) throw new Error("the disk has no room to split a batch");
     const token = randomToken();
     const files = [];
     for (const part of parts) files.push(await this.#writePart(part, token));
@@ -218,10 +224,12 @@ export class Folder {
    * @param {Buffer} data
    */
   async #draft(name, data) {
-    await this.make();
-    const path = join(this.path, name);
-    await this.disk.call("write", path, data).catch((failure) => this.#discardAndThrow(path, failure));
-    return path;
+    const write = () => this.disk.call("write", join(this.path, name), data);
+    await this.#noteCluster();
+    // Something else may have removed the folder.
+    const written = this.exists() ? write().catch((failure) => (hasCode(failure, "ENOENT") ? this.make().then(write) : Promise.reject(failure))) : this.make().then(write);
+    await written.catch((failure) => this.#discardAndThrow(join(this.path, name), failure));
+    return join(this.path, name);
   }
 
   /**
@@ -231,13 +239,8 @@ export class Folder {
   async #checkRoom(moreBytes) {
     const beganMs = nowMs();
     if (beganMs >= this.#measureAtMs) {
-      let bytes = 0;
-      for (const name of await this.namesIn(this.spool)) {
-        if (!name.startsWith(`${basename(this.stem)}.`) || name.endsWith(".lock")) continue;
-        const files = (await this.filesIn(join(this.spool, name)).catch(ignore("EACCES"))) ?? [];
-        bytes += files.reduce((sum, file) => sum + diskBytes(file), 0);
-      }
-      this.#usedBytes = bytes;
+      const names = (await this.disk.call("listAll", this.spool, `${basename(this.stem)}.`).catch(ignore("ENOENT"))) ?? [];
+      this.#usedBytes = names.flatMap((name) => parseName(name) ?? []).reduce((sum, file) => sum + diskBytes(file), 0);
       this.#measureAtMs = nowMs() + Math.min(Math.max(100 * (nowMs() - beganMs), MIN_MEASURE_GAP_MS), MAX_MEASURE_GAP_MS);
     }
     if (this.#usedBytes + moreBytes > this.#mostBytes) throw new Error(`it has reached its limit of ${this.#mostBytes} bytes`);
@@ -263,7 +266,6 @@ export class Folder {
       this.path = this.#pathFor(this.#owner);
       this.#changed.add(this.spool);
       try {
-        this.user = (await this.disk.call("stat", `${this.#owner}.lock`))?.user ?? this.user;
         await (outOf ? this.#move(outOf, this.path) : this.disk.call("makeFolder", this.path, false));
       } catch (failure) {
         await this.release();
@@ -273,14 +275,16 @@ export class Folder {
     await this.#noteCluster();
   }
 
+  /** @param {string} [outOf] */
+  tryToMake(outOf) {
+    return this.make(outOf).then(() => true, () => false);
+  }
+
   async #newLock() {
     for (let count = 0; ; count++) {
       try {
         const owner = this.#newOwner();
-        await this.disk.call("makeFolder", this.spool, true);
-        // Nobody would find files in a folder that cannot be listed.
-        await this.disk.call("list", this.spool);
-        await this.disk.call("lock", `${owner}.lock`, `${this.#newOwner()}.lock`);
+        this.#users.set(currentUser(), await this.disk.call("lock", `${owner}.lock`, `${this.#newOwner()}.lock`));
         return owner;
       } catch (failure) {
         // Another process may have come between. For a socket, Node reports a missing folder as a forbidden one.
@@ -299,14 +303,14 @@ export class Folder {
   }
 
   /**
-   * Moves it here from another process's folder.
+   * Moves it here from another process's folder. On a disk that has no room for a lock it stays, and is sent from there.
    * @param {SpoolFile} file
    * @returns {Promise<SpoolFile>}
    */
   async take(file) {
-    await this.make();
-    const taken = { ...file, leftIn: undefined };
     this.#changed.add(file.leftIn ?? this.path).add(this.spool);
+    if (!(await this.tryToMake())) return file;
+    const taken = { ...file, leftIn: undefined };
     await this.#move(this.#pathOf(file), this.#pathOf(taken));
     return taken;
   }

@@ -3,10 +3,12 @@ import { basename, join } from "node:path";
 import { nowMs } from "./clock.js";
 import { hasCode, ignore } from "./disk.js";
 import { FileGone, ignoreGone } from "./folder.js";
+import { nameOf } from "./spool-file.js";
 
 /** @import { Folder } from "./folder.js" */
 /** @import { Settings } from "./settings.js" */
 /** @import { SpoolFile } from "./spool-file.js" */
+/** @typedef {{name: string, path: string, user: number, isOurs: boolean, timeMs: number, isHeld: boolean}} Entry */
 
 // A process of 0.6.0 has no lock. It touches its folder each second, and sets that time to zero when it closes.
 const UNTOUCHED_MS = 5_000;
@@ -23,8 +25,8 @@ export class Leftovers {
   #reported = new Set();
   /** @type {Map<string, {timeMs: number, sinceMs: number}>} for each folder of 0.6.0: its time, and since when it has had that */
   #watched = new Map();
-  /** @type {Set<string>} */
-  #offered = new Set();
+  /** @type {Map<string, Set<string>>} by folder, the names of the files that the backlog has, and that are still there */
+  #offered = new Map();
 
   /**
    * @param {Folder} folder
@@ -34,7 +36,7 @@ export class Leftovers {
     this.#folder = folder;
     this.#disk = folder.disk;
     this.#warn = warn;
-    this.#names = new RegExp(`^(${basename(folder.stem)}\\.[0-9a-f]{16})(?:(\\.lock)|@(.+))?$`);
+    this.#names = new RegExp(`^${basename(folder.stem)}\\.[0-9a-f]{16}(?:@(.+))?$`);
   }
 
   /**
@@ -44,15 +46,27 @@ export class Leftovers {
   async *adopt() {
     const { spool, stem } = this.#folder;
     await this.#folder.tidy();
-    const names = await this.#folder.namesIn(spool);
+    const entries = await this.#survey(spool, basename(stem));
     const undecided = [];
-    for (const name of names.filter((one) => this.#names.test(one))) undecided.push(yield* this.#goingOn(this.#adoptUnlessLocked(name)));
+    for (const entry of entries) undecided.push(yield* this.#goingOn(this.#adoptUnlessLocked(entry)));
     this.needCluster = undecided.includes(true);
-    if (!names.includes(basename(stem))) return;
-    const unlocked = (await this.#folder.namesIn(stem).catch(ignore("EACCES"))) ?? (this.#report(stem, "it may not read them"), []);
-    const paths = unlocked.filter((name) => /^[0-9a-f]{16}$/.test(name)).map((name) => join(stem, name));
-    this.#watched = new Map([...this.#watched].filter(([path]) => paths.includes(path)));
-    for (const path of paths) yield* this.#goingOn(this.#adoptIfUntouched(path));
+    if (!entries.some(({ name }) => name === basename(stem))) return;
+    const all = (await this.#survey(stem, "").catch(ignore("EACCES"))) ?? (this.#report(stem, "it may not read them"), []);
+    const unlocked = all.filter(({ name }) => /^[0-9a-f]{16}$/.test(name));
+    this.#watched = new Map([...this.#watched].filter(([path]) => unlocked.some((entry) => entry.path === path)));
+    for (const entry of unlocked) yield* this.#goingOn(this.#adoptIfUntouched(entry));
+  }
+
+  /**
+   * In one call, so that many workers do not hold up each other's writes.
+   * @param {string} folder
+   * @param {string} prefix
+   * @returns {Promise<Entry[]>}
+   */
+  async #survey(folder, prefix) {
+    const user = this.#folder.user();
+    const entries = (await this.#disk.call("survey", folder, prefix, user).catch(ignore("ENOENT", "ENOTDIR"))) ?? [];
+    return entries.map((entry) => ({ ...entry, path: join(folder, entry.name), isOurs: entry.user === user }));
   }
 
   /**
@@ -71,32 +85,15 @@ export class Leftovers {
 
   /**
    * Returns whether that needs the cluster's id.
-   * @param {string} name
+   * @param {Entry} entry
    */
-  async *#adoptUnlessLocked(name) {
-    const [path, [, owner, isLock, cluster]] = [join(this.#folder.spool, name), this.#names.exec(name) ?? []];
-    if (!(await this.#statIfThisUsers(path)) || (await this.#isHeld(join(this.#folder.spool, `${owner}.lock`))) || isLock) return false;
+  async *#adoptUnlessLocked(entry) {
+    const [{ path }, [isFolder, cluster]] = [entry, this.#names.exec(entry.name) ?? []];
+    if (!isFolder || !this.#isThisUsers(entry) || entry.isHeld) return false;
     const ours = this.#folder.cluster();
     if (cluster === undefined || cluster === ours || (await this.#folder.namesIn(path)).length === 0) yield* this.#takeAll(path);
     else if (ours) this.#report(path, `they are for another cluster than ${ours}`);
     else return true;
-    return false;
-  }
-
-  /**
-   * It removes one that is not.
-   * @param {string} lock
-   */
-  async #isHeld(lock) {
-    try {
-      await this.#disk.call("knock", lock);
-      return true;
-    } catch (failure) {
-      // A process that is stopped accepts no connection, and the kernel lets only so many wait.
-      if (hasCode(failure, "EAGAIN", "ECONNRESET")) return true;
-      if (!hasCode(failure, "ECONNREFUSED", "ENOENT")) throw failure;
-    }
-    await this.#disk.call("remove", lock).catch(ignore("ENOENT"));
     return false;
   }
 
@@ -108,33 +105,40 @@ export class Leftovers {
     const folder = this.#folder;
     await this.#finishSplits(orphan, Infinity);
     const files = await folder.filesIn(orphan);
-    if (files.length > 0 && !folder.exists()) {
-      await folder.make(orphan);
-      // Another process may have moved some meanwhile.
-      yield* await folder.filesIn(folder.path).catch(() => files);
-      return;
-    }
-    for (const file of files) yield* await this.#take(file, orphan);
-    await this.#disk.call("removeFolder", orphan).catch(() => {});
+    const isMoved = files.length > 0 && !folder.exists() && !this.#offered.has(orphan) && (await folder.tryToMake(orphan));
+    // Another process may have moved some meanwhile.
+    yield* isMoved ? await folder.filesIn(folder.path).catch(() => files) : this.#takeEach(orphan, files, false);
   }
 
   /**
-   * @param {SpoolFile} file
+   * Those that stay where they are, as all do on a full disk, are offered once. The backlog takes each when it can send it.
    * @param {string} leftIn
+   * @param {SpoolFile[]} all
+   * @param {boolean} leavesSent
    */
-  async #take(file, leftIn) {
-    const taken = await this.#folder.take({ ...file, leftIn }).catch(ignoreGone);
-    return taken ? [taken] : [];
+  async *#takeEach(leftIn, all, leavesSent) {
+    const offered = this.#offered.get(leftIn) ?? new Set();
+    const files = all.filter((file) => !offered.has(nameOf(file))).map((file) => ({ ...file, leftIn }));
+    const hasRoom = files.length > 0 && (await this.#folder.tryToMake());
+    for (const file of files) {
+      if (hasRoom && !(leavesSent && file.sentAs)) {
+        yield* [(await this.#folder.take(file).catch(ignoreGone)) ?? []].flat();
+      } else {
+        this.#offered.set(leftIn, offered.add(nameOf(file)));
+        yield file;
+      }
+    }
+    await this.#disk.call("removeFolder", leftIn).then(() => this.#offered.delete(leftIn), () => {});
   }
 
-  /** @param {string} path */
-  async *#adoptIfUntouched(path) {
-    const stat = await this.#statIfThisUsers(path);
-    if (!stat) return;
+  /** @param {Entry} entry */
+  async *#adoptIfUntouched(entry) {
+    if (!this.#isThisUsers(entry)) return;
+    const { path, timeMs } = entry;
     const last = this.#watched.get(path);
-    const seen = last?.timeMs === stat.timeMs ? last : { timeMs: stat.timeMs, sinceMs: nowMs() };
+    const seen = last?.timeMs === timeMs ? last : { timeMs, sinceMs: nowMs() };
     this.#watched.set(path, seen);
-    if (stat.timeMs === 0) yield* this.#takeAll(path);
+    if (timeMs === 0) yield* this.#takeAll(path);
     else if (nowMs() - seen.sinceMs >= UNTOUCHED_MS) yield* this.#takeFromSilent(path);
   }
 
@@ -144,17 +148,7 @@ export class Leftovers {
    */
   async *#takeFromSilent(silent) {
     await this.#finishSplits(silent, Date.now() - DRAFT_KEPT_MS);
-    const files = await this.#folder.filesIn(silent);
-    // If the disk is full, only sending makes room.
-    if (files.length > 0 && (await this.#folder.make().then(() => false, () => true))) return yield* this.#takeAll(silent);
-    for (const file of files) {
-      if (!file.sentAs) yield* await this.#take(file, silent);
-      else if (!this.#offered.has(join(silent, file.id))) {
-        this.#offered.add(join(silent, file.id));
-        yield { ...file, leftIn: silent };
-      }
-    }
-    await this.#disk.call("removeFolder", silent).catch(() => {});
+    yield* this.#takeEach(silent, await this.#folder.filesIn(silent), true);
   }
 
   /**
@@ -179,12 +173,10 @@ export class Leftovers {
     }
   }
 
-  /** @param {string} path */
-  async #statIfThisUsers(path) {
-    const stat = await this.#disk.call("stat", path);
-    if (!stat || stat.user === this.#folder.user) return stat;
-    if (!path.endsWith(".lock")) this.#report(path, `they belong to the user ${stat.user}`);
-    return undefined;
+  /** @param {Entry} entry */
+  #isThisUsers({ path, user, isOurs }) {
+    if (!isOurs) this.#report(path, `they belong to the user ${user}`);
+    return isOurs;
   }
 
   /**

@@ -249,7 +249,7 @@ export class Spool {
     [naming.batch, ...this.#outbox.ready].forEach(doWithoutDraft);
     if (!hasCopy(naming.batch)) return undefined;
     this.#outbox.unnumber(naming.sequence, naming.batch);
-    this.#keepUnsettled(naming.sequence, async () => {});
+    this.#keepUnsettled(naming.sequence, async () => {}, []);
     this.#evictFirst();
     this.evictWhile(() => true);
     return naming.sequence;
@@ -263,18 +263,20 @@ export class Spool {
   settled(sequence, { events, copy, parts = [] }) {
     if (events.length > 0) this.#answeredAtMs = nowMs();
     const copies = parts.flatMap((part) => (part.copy ? [{ copy: part.copy, content: { events: part.events, offsetMs: part.offsetMs } }] : []));
-    if (copy && !copy.hasFailed) this.#keepUnsettled(sequence, () => this.#replaceJob("settle", copy, copies));
+    if (copy && !copy.hasFailed) this.#keepUnsettled(sequence, () => this.#replaceJob("settle", copy, copies), copies.map((part) => part.copy));
   }
 
   /**
+   * Until the job has run, and for good if another process has the file.
    * @param {number} sequence
    * @param {() => Promise<void>} job
+   * @param {Copy[]} successors
    */
-  #keepUnsettled(sequence, job) {
+  #keepUnsettled(sequence, job, successors) {
     this.#numbersOnDisk.add(sequence);
     void this.#keeper.submit(async () => {
       await job();
-      this.#numbersOnDisk.delete(sequence);
+      if (!successors.some((copy) => copy.isTaken)) this.#numbersOnDisk.delete(sequence);
       this.#wake();
     });
   }

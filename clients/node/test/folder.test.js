@@ -123,15 +123,25 @@ test("a rename that reports an error and has happened gives its file", async (t)
   assert.ok(readdirSync(folder.path).includes(nameOf(file)));
 });
 
+test("a look and a write take few calls, however many workers there are", async (t) => {
+  const workers = folders("many", 16);
+  for (const worker of workers) await worker.write(content(1), undefined);
+  const calls = [];
+  intercept(t, (call, name) => (calls.push(name), call()));
+  await adopt(workers[0]);
+  await workers[0].write(content(2), undefined);
+  assert.ok(calls.length <= 5, `${calls}`);
+});
+
 test("the check leaves nothing behind", async () => {
   await folders("check", 1, 1, join(top, "a", "b"))[0].check();
   assert.ok(!existsSync(join(top, "a")));
 });
 
-test("a program that is one executable uses a thread", async (t) => {
+test("a program that is one executable makes the calls itself", async (t) => {
   process.pkg = {};
   t.after(() => delete process.pkg);
-  const [owner, heir] = folders("thread", 2, 2 ** 20, join(top, "t"));
+  const [owner, heir] = folders("own", 2, 2 ** 20, join(spool, "own"));
   await owner.write(content(1), undefined);
   assert.deepEqual(await adopt(heir), []);
   await owner.release();

@@ -39,7 +39,7 @@ function readBatch(payload) {
 
 /** For each test's spool, what stands in for some of a folder's methods. */
 const disks = new Map();
-for (const method of ["sync", "rename", "write", "namesIn"]) {
+for (const method of ["sync", "rename", "write", "filesIn"]) {
   const real = Folder.prototype[method];
   Folder.prototype[method] = function (...given) {
     const call = () => real.apply(this, given);
@@ -97,13 +97,13 @@ async function setUp(t) {
     sizesByName: () => [...new Map(node.batches.map((batch) => [batch.name, batch.events])).values()].filter(Boolean).sort((one, other) => one - other),
     /** Each size as one file that was never sent. */
     async leaveBehind(...sizes) {
-      disk.namesIn = async () => [];
+      disk.filesIn = async () => [];
       await Promise.all(sizes.map(async (size) => {
         const client = newClient();
         for (let at = 0; at < size; at++) client.record("acct", "eu", at, at === 1, { timeMs: 1000 + at, labels: { v: "é" }, amount: 7, unit: "€" });
         assert.deepEqual(await client.close(60_000), { ...NONE, spooled: size });
       }));
-      delete disk.namesIn;
+      delete disk.filesIn;
     },
   };
 }

@@ -135,6 +135,15 @@ class FolderTest(unittest.TestCase):
             file = folder.write(content(2), None)
         self.assertIn(file.name, os.listdir(folder.path))
 
+    def test_a_process_that_changes_its_user_takes_that_users_files(self):
+        owner, heir = self.folder(), self.folder()
+        file = owner.write(content(1), None)
+        owner.release()
+        with mock.patch.object(os, "geteuid", return_value=os.geteuid() + 1), mock.patch.object(os, "fstat", return_value=mock.Mock(st_uid=os.geteuid() + 1)):
+            heir.check()
+            self.assertEqual(adopt(heir), [])
+        self.assertEqual(adopt(heir), [file])
+
     def test_the_check_leaves_nothing_behind(self):
         Folder(stem_of(self.spool / "a" / "b", "api-17"), 1, ClusterPin(None), mock.Mock()).check()
         self.assertEqual(os.listdir(self.spool), [])

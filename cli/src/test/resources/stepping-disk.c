@@ -1,6 +1,6 @@
 /* As a preloaded library, this counts the syncs, renames and removals under STEPS_ROOT, as bytes of the file `steps` in STEPS_STATE.
    From the step STEPS_FROM on they wait, or with STEPS_ERRNO fail, until that folder has a file `mended`.
-   With STEPS_FOLDERS only the syncs of folders count. SteppingDisk.java uses it. */
+   With STEPS_FOLDERS only the syncs of folders count, and with STEPS_LOCKS only the steps on locks. SteppingDisk.java uses it. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -16,6 +16,7 @@
 static int step(const char *path, int syncs_folder) {
   const char *root = getenv("STEPS_ROOT"), *state = getenv("STEPS_STATE"), *number = getenv("STEPS_ERRNO");
   if (!root || strncmp(path, root, strlen(root)) != 0 || (getenv("STEPS_FOLDERS") && !syncs_folder)) return 0;
+  if (getenv("STEPS_LOCKS") && !strstr(path, ".lock")) return 0;
   char steps[PATH_MAX], mended[PATH_MAX];
   snprintf(steps, sizeof steps, "%s/steps", state);
   snprintf(mended, sizeof mended, "%s/mended", state);

@@ -141,16 +141,19 @@ class Backlog:
             self._keeper.submit(lambda: self._keeper.on_disk(self._folder.remove, file))
             self._outbox.settle_spooled(entry.position, file.events, "unknown" if file.sent_as else "dropped", fault)
         except FileGone as fault:
-            if file.left_in:
-                self._outbox.adopt(-file.events)
-            else:
-                self._outbox.settle_spooled(entry.position, file.events, "unknown", fault)
-            # If it had got a number, a later batch of that session would call it settled.
-            self._session, self._sequence = secrets.token_hex(8), 0
+            self._note_gone(entry, file.events, fault)
         except Exception as failure:
             self._queues[-1].append(entry)
             return self._fail("cannot use its spool: %s", failure)
         return 0
+
+    def _note_gone(self, entry: Entry, events: int, reason: FileGone) -> None:
+        if entry.file.left_in:
+            self._outbox.adopt(-events)
+        else:
+            self._outbox.settle_spooled(entry.position, events, "unknown", reason)
+        # If it had got a number, a later batch of that session would call it settled.
+        self._session, self._sequence = secrets.token_hex(8), 0
 
     def _send_until_answered(self, entry: Entry, content: Content) -> int:
         file, on_disk = entry.file, self._keeper.on_disk
@@ -243,8 +246,7 @@ class Backlog:
         try:
             self._requeue(entry, parts, self._keeper.on_disk(self._folder.settle, entry.file, parts))
         except FileGone as failure:
-            self._outbox.settle_spooled(entry.position, left_over, "unknown", failure)
-            self._session, self._sequence = secrets.token_hex(8), 0
+            self._note_gone(entry, left_over, failure)
         self._outbox.settle_spooled(entry.position, entry.file.events - answer.saved - left_over, fate, answer.detail)
         self._outbox.save_spooled(entry.position, answer)
         if answer.field == "stamp":

@@ -43,8 +43,8 @@ class Folder:
         """The names of all the source's folders and locks begin with the stem."""
         self.stem = stem
         self.path = self._new_path()
-        # As the file system sees this process.
-        self.user = os.geteuid() if hasattr(os, "geteuid") else 0
+        # How the file system has seen each user that this process has run as.
+        self._users: dict[int, int] = {}
         self._most_bytes = most_bytes
         self._pin = pin
         self._log = log
@@ -60,6 +60,9 @@ class Folder:
     def cluster(self) -> str | None:
         """As folders' names have it."""
         return self._pin.cluster and re.sub("[^A-Za-z0-9_-]", "_", self._pin.cluster)[:64]
+
+    def user(self) -> int:
+        return self._users.get(_user(), _user())
 
     def check(self) -> None:
         """Raises unless files can be locked, written and synced. It leaves nothing behind, since workers may run as another user."""
@@ -108,6 +111,7 @@ class Folder:
     def make_new(self, file: SpoolFile) -> SpoolFile:
         """For a batch that no try can have saved. It returns once that is durable, however long the disk fails."""
         renamed = file._replace(sent_as=None)
+        self._changed.update(filter(None, [file.left_in]))
         self._persist(functools.partial(_move, self._path_of(file), self._path_of(renamed)))
         self._persist(self.sync)
         return renamed
@@ -122,8 +126,9 @@ class Folder:
     def sync(self) -> None:
         """A new folder's parent is synced only here, so that a slow disk gets the first file sooner."""
         self._note_cluster()
-        with _or_gone():
-            sync_folder(self.path)
+        if self._lock:
+            with _or_gone():
+                sync_folder(self.path)
         for folder in list(self._changed):
             with contextlib.suppress(FileNotFoundError):
                 sync_folder(folder)
@@ -141,6 +146,8 @@ class Folder:
 
         Renaming the file to TOKEN.split decides for all parts, and whoever adopts that finishes the job. It returns as `make_new` does.
         """
+        if file.left_in:
+            raise OSError("the disk has no room to split a batch")
         token = secrets.token_hex(8)
         files = [self._write_part(part, token) for part in parts]
         try:
@@ -217,7 +224,7 @@ class Folder:
             self.release()
         if not self._lock:
             self._lock = self._new_lock()
-            self.user = self._lock.user
+            self._users[_user()] = self._lock.user
             self.path = self._with_cluster(self._lock.path.with_suffix(""))
             self._changed.add(self.stem.parent)
             try:
@@ -229,6 +236,13 @@ class Folder:
                 self.release()
                 raise
         self._note_cluster()
+
+    def try_to_make(self, out_of: Path | None = None) -> bool:
+        try:
+            self.make(out_of)
+        except OSError:
+            return False
+        return True
 
     def _new_lock(self) -> Lock:
         def attempt() -> Lock:
@@ -251,11 +265,12 @@ class Folder:
             self.path = path
 
     def take(self, file: SpoolFile) -> SpoolFile:
-        """Moves it here from another process's folder."""
+        """Moves it here from another process's folder. On a disk that has no room for a lock it stays, and is sent from there."""
         assert file.left_in
-        self.make()
-        taken = file._replace(left_in=None)
         self._changed.update((file.left_in, self.stem.parent))
+        if not self.try_to_make():
+            return file
+        taken = file._replace(left_in=None)
         _move(self._path_of(file), self._path_of(taken))
         return taken
 
@@ -285,6 +300,10 @@ class Folder:
 
     def _path_of(self, file: SpoolFile) -> Path:
         return (file.left_in or self.path) / file.name
+
+
+def _user() -> int:
+    return os.geteuid() if hasattr(os, "geteuid") else 0
 
 
 def names_in(folder: Path) -> list[str]:

@@ -28,7 +28,7 @@ class Leftovers:
         self._reported: set[Path] = set()
         # For each folder of 0.6.0: its time, and since when it has had that.
         self._watched: dict[Path, tuple[int, int]] = {}
-        self._offered: set[Path] = set()
+        self._offered: dict[Path, set[str]] = {}
 
     def may_exist(self) -> bool:
         stem = self._folder.stem
@@ -55,18 +55,29 @@ class Leftovers:
     def _take_all(self, orphan: Path) -> Iterator[SpoolFile]:
         """The oldest first. Of two processes that move a file, one succeeds."""
         _finish_splits(orphan, time.time() + _DRAFT_KEPT_S)
-        if (files := _files_in(orphan)) and not self._folder.exists():
-            self._folder.make(out_of=orphan)
+        files = _files_in(orphan)
+        if files and not self._folder.exists() and orphan not in self._offered and self._folder.try_to_make(out_of=orphan):
             # Another process may have moved some meanwhile.
             with contextlib.suppress(OSError):
                 files = _files_in(self._folder.path)
             yield from files
-            return
+        else:
+            yield from self._take_each(orphan, files, leaves_sent=False)
+
+    def _take_each(self, folder: Path, files: list[SpoolFile], *, leaves_sent: bool) -> Iterator[SpoolFile]:
+        """Those that stay where they are, as all do on a full disk, are offered once. The backlog takes each when it can send it."""
+        files = [file._replace(left_in=folder) for file in files if file.name not in self._offered.get(folder, ())]
+        has_room = bool(files) and self._folder.try_to_make()
         for file in files:
-            with contextlib.suppress(FileGone):
-                yield self._folder.take(file._replace(left_in=orphan))
+            if has_room and not (leaves_sent and file.sent_as):
+                with contextlib.suppress(FileGone):
+                    yield self._folder.take(file)
+            else:
+                self._offered.setdefault(folder, set()).add(file.name)
+                yield file
         with contextlib.suppress(OSError):
-            orphan.rmdir()
+            folder.rmdir()
+            self._offered.pop(folder, None)
 
     def _adopt_without_locks(self) -> Iterator[SpoolFile]:
         now, before, self._watched = now_ms(), self._watched, {}
@@ -84,22 +95,7 @@ class Leftovers:
     def _take_from_silent(self, folder: Path) -> Iterator[SpoolFile]:
         """Its process may only be stalled, and would then call the number of a file that it has lost settled. So such a file stays until it can be sent."""
         _finish_splits(folder, time.time() - _DRAFT_KEPT_S)
-        if files := _files_in(folder):
-            try:
-                self._folder.make()
-            except OSError:
-                # The disk is full, and only sending makes room.
-                yield from self._take_all(folder)
-                return
-        for file in files:
-            if not file.sent_as:
-                with contextlib.suppress(FileGone):
-                    yield self._folder.take(file._replace(left_in=folder))
-            elif folder / file.name not in self._offered:
-                self._offered.add(folder / file.name)
-                yield file._replace(left_in=folder)
-        with contextlib.suppress(OSError):
-            folder.rmdir()
+        yield from self._take_each(folder, _files_in(folder), leaves_sent=True)
 
     def _folders_without_locks(self) -> list[Path]:
         shared = self._folder.stem
@@ -110,10 +106,10 @@ class Leftovers:
             return []
 
     def _is_this_users(self, path: Path) -> bool:
-        user = path.lstat().st_uid
-        if user != self._folder.user and path.suffix != ".lock":
+        user, ours = path.lstat().st_uid, self._folder.user()
+        if user != ours and path.suffix != ".lock":
             self._report(path, f"they belong to the user {user}")
-        return user == self._folder.user
+        return user == ours
 
     def _report(self, path: Path, reason: str) -> None:
         if path not in self._reported and self._log.warn("does not send the spooled events in %s, since %s", path, reason):

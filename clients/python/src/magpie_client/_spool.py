@@ -257,7 +257,7 @@ class Spool:
         if not naming.batch.has_copy():
             return None
         self._outbox.unnumber(naming.sequence)
-        self._keep_unsettled(naming.sequence, lambda: None)
+        self._keep_unsettled(naming.sequence, lambda: None, [])
         self._evict_first()
         self.evict_while(lambda copy: True)
         return naming.sequence
@@ -268,12 +268,14 @@ class Spool:
             self._answered_at_ms = now_ms()
         if (copy := batch.copy) and (batch.has_copy() or any(part.copy for part in batch.parts)):
             parts = [(part.copy, part.content()) for part in batch.parts if part.copy]
-            self._keep_unsettled(sequence, functools.partial(self._replace_job, self._folder.settle, copy, parts))
+            self._keep_unsettled(sequence, functools.partial(self._replace_job, self._folder.settle, copy, parts), [part for part, _ in parts])
 
-    def _keep_unsettled(self, sequence: int, job: Callable[[], None]) -> None:
+    def _keep_unsettled(self, sequence: int, job: Callable[[], None], successors: list[Copy]) -> None:
+        """Until the job has run, and for good if another process has the file."""
         def run() -> None:
             job()
-            self._numbers_on_disk.discard(sequence)
+            if not any(copy.is_taken for copy in successors):
+                self._numbers_on_disk.discard(sequence)
             self._wake()
 
         self._numbers_on_disk.add(sequence)

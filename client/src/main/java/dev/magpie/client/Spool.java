@@ -323,15 +323,18 @@ final class Spool {
   /** For a batch that was left to its file, which may have been given its number. */
   void unname(long sequence) {
     // Evicted files are made new before any work.
-    keepUnsettled(sequence, () -> {});
+    keepUnsettled(sequence, List.of(), () -> {});
   }
 
-  private void keepUnsettled(long sequence, Work work) {
+  /** Until the work is done, and for good if another process has the file. */
+  private void keepUnsettled(long sequence, List<DiskCopy> successors, Work work) {
     numbersOnDisk.add(sequence);
     submit(
         () -> {
           work.run();
-          numbersOnDisk.remove(sequence);
+          if (successors.stream().noneMatch(copy -> copy.is(State.TAKEN))) {
+            numbersOnDisk.remove(sequence);
+          }
         });
   }
 
@@ -368,6 +371,7 @@ final class Spool {
     List<DiskCopy> copies = parts.stream().flatMap(part -> Stream.ofNullable(part.copy)).toList();
     keepUnsettled(
         sequence,
+        copies,
         () -> {
           try {
             List<@Nullable SpoolName> names =

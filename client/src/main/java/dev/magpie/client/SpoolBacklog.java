@@ -1,6 +1,7 @@
 package dev.magpie.client;
 
 import static dev.magpie.client.SpoolCounts.NOT_OURS;
+import static java.util.Objects.requireNonNull;
 
 import dev.magpie.client.DiskCopy.State;
 import dev.magpie.protocol.Batch;
@@ -55,6 +56,7 @@ final class SpoolBacklog {
   private final TreeMap<Long, Integer> positions = new TreeMap<>();
   private String session = newSession();
   private long nextSequence;
+  private boolean couldNotSettle;
 
   SpoolBacklog(String source, SpoolFolder folder, Outbox outbox, SpoolCounts counts) {
     this.source = source;
@@ -131,8 +133,12 @@ final class SpoolBacklog {
     nextSequence = 0;
   }
 
-  /** The first file, which stays first until it is settled. Null if none can be read. */
+  /** The first file, which stays first until it is settled. Null if none can be sent now. */
   @Nullable Next next(long stampMs, int form) throws IOException {
+    if (couldNotSettle) {
+      couldNotSettle = false;
+      return null;
+    }
     if (files.isEmpty()) {
       files.addAll(unreadable);
       unreadable.clear();
@@ -147,8 +153,8 @@ final class SpoolBacklog {
         remove(entry);
         continue;
       } catch (IOException | RuntimeException failure) {
-        files.remove(entry);
-        unreadable.add(entry);
+        // It may have been moved here since.
+        unreadable.add(requireNonNull(files.pollFirst()));
         Warnings.SPOOL.warn("{} cannot read from its spool: {}", source, failure.toString());
         if (entry.name.sent() != null) {
           leaveSession();
@@ -190,17 +196,24 @@ final class SpoolBacklog {
       frame = draft.events.toRows(id, settledBelow, sent.stampMs(), Batch.FROM_SPOOL);
       batch.leftOut = draft.described;
     }
+    Entry named = entry;
+    if (name.leftIn() != null) {
+      named = replace(named, folder.take(name));
+    }
     if (name.sent() == null) {
-      name = folder.rename(name, sent);
+      named = replace(named, folder.rename(named.name, sent));
       nextSequence++;
     } else {
-      name = name.leftIn() == null ? name : folder.take(name);
       batch.attempts = 1;
     }
-    Entry named = new Entry(name, entry.position);
-    files.remove(entry);
-    files.add(named);
     return new Next(named, batch, frame);
+  }
+
+  private Entry replace(Entry entry, SpoolName name) {
+    Entry renamed = new Entry(name, entry.position);
+    files.remove(entry);
+    files.add(renamed);
+    return renamed;
   }
 
   /** The next batch calls this one settled, so what is left of it must have new files by then. */
@@ -223,6 +236,9 @@ final class SpoolBacklog {
       }
     } catch (NoSuchFileException gone) {
       noteGone(entry.name, parts.stream().mapToInt(part -> part.events.size()).sum());
+    } catch (IOException failure) {
+      couldNotSettle = true;
+      throw failure;
     }
     Receipt receipt = Outbox.receiptIn(outcome);
     long saved = receipt == null ? 0 : receipt.saved();

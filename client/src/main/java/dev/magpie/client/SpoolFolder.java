@@ -73,6 +73,7 @@ final class SpoolFolder {
   private boolean wasDisturbed;
   private long usedBytes;
   private long recountAtMs;
+  private long learnUserAtMs;
 
   /** Touches no file. */
   SpoolFolder(Path spool, String source, long limitBytes) {
@@ -103,8 +104,17 @@ final class SpoolFolder {
     return cluster;
   }
 
-  /** As the file system sees this process, once it has made a file there. */
-  UserPrincipal user() throws IOException {
+  /** A process may change its user, which Java can tell only from a file that it makes. */
+  boolean isThisUser(UserPrincipal owner) throws IOException {
+    if (!owner.equals(user()) && lock == null && EventLoop.nowMs() >= learnUserAtMs) {
+      learnUserAtMs = EventLoop.nowMs() + RECOUNT_MS;
+      tryToMake(null);
+      tidy();
+    }
+    return owner.equals(user());
+  }
+
+  private UserPrincipal user() throws IOException {
     return user != null
         ? user
         : spool
@@ -225,6 +235,7 @@ final class SpoolFolder {
    * fails.
    */
   SpoolName makeNew(SpoolName name) throws IOException {
+    Stream.ofNullable(name.leftIn()).forEach(changed::add);
     persist(() -> move(pathOf(name), pathOf(name.as(null))));
     persist(this::sync);
     return name.as(null);
@@ -255,6 +266,9 @@ final class SpoolFolder {
     if (parts.get(0).events.size() == name.events()) {
       names.add(makeNew(name));
       return names;
+    }
+    if (name.leftIn() != null) {
+      throw new IOException("the disk has no room to split a batch");
     }
     String split = MagpieClient.randomName();
     parts.forEach(part -> names.add(writePart(part, split)));
@@ -315,7 +329,9 @@ final class SpoolFolder {
   /** Makes all renames and deletions so far durable. */
   void sync() throws IOException {
     noteCluster();
-    sync(own);
+    if (lock != null) {
+      sync(own);
+    }
     for (Path folder : List.copyOf(changed)) {
       try {
         sync(folder);
@@ -358,7 +374,7 @@ final class SpoolFolder {
   }
 
   /** Unless it exists. To make it out of another folder takes no room on the disk. */
-  void make(@Nullable Path outOf) throws IOException {
+  private void make(@Nullable Path outOf) throws IOException {
     if (lock != null && Files.notExists(own)) {
       release();
     }
@@ -379,6 +395,15 @@ final class SpoolFolder {
       }
     }
     noteCluster();
+  }
+
+  boolean tryToMake(@Nullable Path outOf) {
+    try {
+      make(outOf);
+      return true;
+    } catch (IOException failure) {
+      return false;
+    }
   }
 
   private SpoolLock newLock() throws IOException {
@@ -420,10 +445,15 @@ final class SpoolFolder {
     }
   }
 
-  /** Moves it here from another process's folder. */
+  /**
+   * Moves it here from another process's folder. On a disk that has no room for a lock it stays,
+   * and is sent from there.
+   */
   SpoolName take(SpoolName name) throws IOException {
-    make(null);
     changed.addAll(List.of(requireNonNull(name.leftIn()), spool));
+    if (!tryToMake(null)) {
+      return name;
+    }
     move(pathOf(name), pathOf(name.in(null)));
     return name.in(null);
   }

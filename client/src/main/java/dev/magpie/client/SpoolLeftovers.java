@@ -46,7 +46,8 @@ final class SpoolLeftovers {
   private final Consumer<SpoolName> adopted;
   private final Pattern names;
   private final Set<Path> reported = new HashSet<>();
-  private final Set<SpoolName> offered = new HashSet<>();
+  // By folder, the names of the files that the backlog has, and that are still there.
+  private final Map<Path, Set<String>> offered = new HashMap<>();
   private final Map<Path, Seen> withoutLocks = new HashMap<>();
   private boolean needCluster;
 
@@ -111,20 +112,40 @@ final class SpoolLeftovers {
   private void takeAll(Path orphan) throws IOException {
     finishSplits(orphan, Long.MAX_VALUE);
     List<SpoolName> files = SpoolFolder.filesIn(orphan);
-    if (!files.isEmpty() && !folder.exists()) {
-      folder.make(orphan);
+    if (!files.isEmpty()
+        && !folder.exists()
+        && !offered.containsKey(orphan)
+        && folder.tryToMake(orphan)) {
       try {
         // Another client may have moved some meanwhile.
         files = folder.files();
       } finally {
         files.forEach(adopted);
       }
-      return;
+    } else {
+      takeEach(orphan, files, false);
     }
-    for (SpoolName file : files) {
-      take(file.in(orphan));
+  }
+
+  /**
+   * Those that stay where they are, as all do on a full disk, are offered once. The backlog takes
+   * each when it can send it.
+   */
+  private void takeEach(Path from, List<SpoolName> files, boolean leavesSent) throws IOException {
+    Set<String> known = offered.getOrDefault(from, Set.of());
+    List<SpoolName> others = files.stream().filter(file -> !known.contains(file.text())).toList();
+    boolean hasRoom = !others.isEmpty() && folder.tryToMake(null);
+    for (SpoolName file : others) {
+      if (hasRoom && !(leavesSent && file.sent() != null)) {
+        take(file.in(from));
+      } else {
+        offered.computeIfAbsent(from, first -> new HashSet<>()).add(file.text());
+        adopted.accept(file.in(from));
+      }
     }
-    SpoolFolder.deleteIfEmpty(orphan);
+    if (SpoolFolder.deleteIfEmpty(from)) {
+      offered.remove(from);
+    }
   }
 
   private void take(SpoolName file) throws IOException {
@@ -156,23 +177,7 @@ final class SpoolLeftovers {
    */
   private void takeFromSilent(Path silent) throws IOException {
     finishSplits(silent, System.currentTimeMillis() - DRAFT_KEPT_MS);
-    List<SpoolName> files = SpoolFolder.filesIn(silent);
-    if (!files.isEmpty()) {
-      try {
-        folder.make(null);
-      } catch (IOException onlySendingMakesRoom) {
-        takeAll(silent);
-        return;
-      }
-    }
-    for (SpoolName file : files) {
-      if (file.sent() == null) {
-        take(file.in(silent));
-      } else if (offered.add(file.in(silent))) {
-        adopted.accept(file.in(silent));
-      }
-    }
-    SpoolFolder.deleteIfEmpty(silent);
+    takeEach(silent, SpoolFolder.filesIn(silent), true);
   }
 
   /** Finishes each split that was decided, and removes the other drafts from before that time. */
@@ -204,7 +209,7 @@ final class SpoolLeftovers {
 
   private boolean isThisUsers(Path path) throws IOException {
     UserPrincipal user = Files.getOwner(path, NOFOLLOW_LINKS);
-    boolean isOurs = user.equals(folder.user());
+    boolean isOurs = folder.isThisUser(user);
     if (!isOurs && !nameOf(path).endsWith(SpoolLock.SUFFIX)) {
       report(path, "they belong to the user " + user.getName());
     }

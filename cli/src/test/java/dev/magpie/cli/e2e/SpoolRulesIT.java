@@ -285,7 +285,7 @@ class SpoolRulesIT {
     for (int i = 0; i < 20; i++) {
       recorded.add(
           new Event(1000 + i, "acct_" + i % 3, i % 2 == 0 ? "eu" : "us", i, i == 7)
-              .describedBy(Labels.of(Map.of("status", "20" + i % 2)), new Amount(100 * i, "USD")));
+              .describedBy(Labels.of(Map.of("status", "20" + i % 2)), new Amount(100L * i, "USD")));
     }
 
     serve(node::save);
@@ -360,6 +360,21 @@ class SpoolRulesIT {
     environment.putAll(disk(folder, 1, SteppingDisk.EINVAL).onlyForFolders().environment());
 
     theNextProcessSendsASentBatchUnderItsNameAndNoWindowWaitsForIt(language);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDiskThatHasNoRoomForALockIsDrained(Language language, @TempDir Path folder)
+      throws Exception {
+    Batch sent = leaveASentBatch(language);
+    environment.putAll(disk(folder, 1, SteppingDisk.ENOSPC).onlyForLocks().environment());
+
+    serve(node::save);
+    awaitDrained(start(language), Counts.onlySaved(20));
+
+    assertSameTries(sent);
+    assertSavedOnce();
+    assertThat(files()).isEmpty();
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ final class SteppingDisk {
   static final int WAITS = 0;
   static final int EIO = 5;
   static final int EINVAL = 22;
+  static final int ENOSPC = 28;
 
   private final Path state;
   private final int fromStep;
@@ -58,6 +59,11 @@ final class SteppingDisk {
 
   SteppingDisk onlyForFolders() {
     environment.put("STEPS_FOLDERS", "1");
+    return this;
+  }
+
+  SteppingDisk onlyForLocks() {
+    environment.put("STEPS_LOCKS", "1");
     return this;
   }
 
