@@ -17,7 +17,7 @@ Those who tried to break Magpie and [the fixes](../bugs/list-at-0.5.md) noted th
 
 ## Noted by reading
 
-- What a node [passes on for others](../bugs/0.4/ingest/bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap.
+- What a node [passes on for others](../bugs/0.4/ingest/bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap. [Fixed in 0.7](../bugs/0.7/ingest/relay-has-no-share.md).
 - A group that refuses its senders for lack of memory counts as [quiet at a clean stop](../bugs/0.4/windows/stop-lets-sender-hold-window.md), so its next owner may wait less for their backlog.
 - Nodes of 0.2 that still run can write their presence into a new cluster's metadata at the same addresses, which a tester saw. They might write a manifest too. That was [tested and closed](../bugs/0.4/voters/old-nodes-write-into-new-cluster.md).
 

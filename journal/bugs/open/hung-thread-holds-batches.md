@@ -1,6 +1,6 @@
 # A node whose group thread hangs goes on taking batches, and answers none
 
-Status: partly fixed.
+Status: fixed in 0.7, as the last section tells.
 
 Found by a sweep of the scenarios with other random numbers. In `FailoverScenariosTest.anOwnerWhoseGroupsHangBrieflyKeepsThemButNotIfThatLasts`, a result took 3.5 s, half a minute after the logs had moved. It has not been tried on real processes.
 
@@ -40,3 +40,11 @@ During such a hang the controller's thread forwards pieces, as many as the node 
 
 In `HungThreadScenariosTest`, `aBatchThatWaitedForTheThreadGoesToTheHeir` and `soDoesOneThatComesAfterTheTakeover` failed without the fix. So did `soDoesOneAtANodeThatHadNoGroupWhenItsThreadsHung` without the second part.
 With the first part, 300 seeds of the simulation passed, and so did `anOwnerWhoseGroupsHangBrieflyKeepsThemButNotIfThatLasts` with the salt 321.
+
+## The fix of 0.7
+
+Forwarders, announcements and the search for relays have threads of their own, one for every four of the groups'. The stand-ins are gone. Nothing watches those threads, which run only short tasks.
+
+An inbox now knows all its unanswered batches, so those in an unfinished entry go to the heir too. Without an heir, a thread that has missed 40 looks, or ten seconds, has its batches answered with 503 until it comes round. They stay in the inbox, as before. That group still saves nothing while it hangs.
+
+The cost in speed was not measured. `HungThreadScenariosTest` keeps its three cases, and has `aBatchIsAnsweredWhereverTheHangCatchesIt` and `withoutAnHeirBatchesAreRefusedUntilTheThreadComesRound`.

@@ -71,3 +71,14 @@ The 14 MB for the program are an estimate, and a loan's size is its work's limit
 `HeapSharesTest.theLimitsAddUpAtEveryHeapThatANodeStartsWith` now adds the true minimums, for three sets of roles. It replaces a sum for one heap that was expected to fail.
 That each user borrows is shown by `BorrowedMemoryTest`, `ReplayTest.aReaderThatStallsGivesItsMemoryToTheGroupsAndIsToldOfTheCut` and `MemoryScenariosTest.aLoanIsRecalledOnceTheGroupsNeedItsMemory`. Scans have no such test.
 `HeapSharesTest.theLargestAnswerFitsBesideAllElseThatASmallNodeHolds` is expected to fail.
+
+## A further attempt, for 0.7
+
+Breakdowns, filtered series and large replays [now borrow](../0.7/history/breakdown-ends-small-node.md) for what they decode and send. For the rest we tried a reserved share, taken from the groups and loans of a node with the role `api`.
+
+| Reserved | Left of 49 MB | Outcome |
+|---|--:|---|
+| 8 MB, for the largest report | 41 | The test that is expected to fail passed, but a result and a scrape still had no share. `BorrowedMemoryTest.aLargerNodeAnswersMeanwhileThoughTheFirstIsSilent` failed. |
+| 26 MB, for a scrape and the largest answer | 23 | Three tests of `BorrowedMemoryTest` failed, one for want of any loan for a range. So did `MemoryScenariosTest.aResultOfAnySizeIsPublishedThoughThePublisherCrashes`. |
+
+Both take memory from every small node, for a case that needs thousands of regions and has never been seen. They were undone.

@@ -17,7 +17,8 @@ The first try gave a token three quarters of the connections. `SecuredApiTest.re
 
 - Tokens that are not tied share all source names, and so can use each other's sessions. A rotation needs just that: the new token must continue the old one's sessions while both are valid, and only the tie tells the two cases apart.
 - The first ingest token may fill the list of regions until it is limited, and `max_rate` counts for each node. Both are documented settings.
-- On a small node whose groups are nearly full, one token's replays and queries can hold all [that is left to lend](small-limits-exceed-heap.md). Loans are not divided among tokens.
+- On a small node whose groups are nearly full, one token's queries and ranges can hold all [that is left to lend](small-limits-exceed-heap.md), so that another's replay gets 429. Those loans serve all tokens at once, and a scan for another node knows no token. `LoansTest.queriesLeaveRoomForAnothersReplay` is expected to fail.
+  Since 0.7 a token's further replays and large answers leave 8 MB for others, which `LoansTest.aTokenLeavesRoomForAnothersReplay` shows.
 - A holder can still slow others, by the work that it asks for.
 
 ## Cost

@@ -1,6 +1,6 @@
 # One caller's `tracestate` took `certain` from the whole cluster
 
-Status: what remains is in [the terms of the guarantees](../../../docs/guide/guarantees.md) since 0.6.
+Status: what remains is in [the terms of the guarantees](../../../docs/guide/guarantees.md) since 0.6. Since 0.7 it [spares answers about other sources](../../decisions/windows/doubt-by-source.md), where a fourth try at `certain` is told too.
 
 In 0.5.0 it was: open. Found by an outside test with OpenTelemetry's SDK for Python.
 

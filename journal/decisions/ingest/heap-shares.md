@@ -99,7 +99,7 @@ The histograms themselves are not shrunk. A region has at most 4,352 cells of a 
 
 ## The shares
 
-These are the shares of 0.6 (`HeapShares`, `Loans`).
+These are the shares of 0.6 (`HeapShares`, `Loans`). 0.7 adds 1% for [relayed batches](../../bugs/0.7/ingest/relay-has-no-share.md).
 
 | What | Share of the heap | Beyond it |
 |---|---|---|

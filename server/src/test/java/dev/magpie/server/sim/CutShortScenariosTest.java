@@ -46,6 +46,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which results say that they closed without their events, and which do not. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -405,17 +406,31 @@ class CutShortScenariosTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A false backlog looks like a true one whose sender is cut off",
+      withExceptions = AssertionError.class)
+  void aFalseBacklogMarksNoResult() {
+    fleet.add(8, true);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    stateFalseBacklog("liar");
+    assertNoneIsCutShort(2 * WINDOW_MS);
+  }
+
+  private void stateFalseBacklog(String source) {
+    Source liar = new Source(world, source, "s", 0);
+    liar.sendWatermarks(0);
+    liar.stateBacklog(2_000_000_000);
+    liar.send(List.of(new Event(liar.clockMs(), "m", "eu", 1)));
+  }
+
+  @Test
   void aFalseBacklogMarksNoAnswerThatLeavesItsSourceOut() {
     IntStream.range(0, 4).forEach(i -> fleet.add(8, true));
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(1000);
     long window = layout.windowOf(world.scheduler.timeOfDayMs());
-    for (int i = 0; i < 100; i++) {
-      Source liar = new Source(world, "liar-" + i, "s", 0);
-      liar.sendWatermarks(0);
-      liar.stateBacklog(2_000_000_000);
-      liar.send(List.of(new Event(liar.clockMs(), "m", "eu", 1)));
-    }
+    IntStream.range(0, 100).forEach(i -> stateFalseBacklog("liar-" + i));
     assertThat(results(3 * WINDOW_MS)).isNotEmpty().allMatch(WindowResult::cutShort);
 
     Core core = requireNonNull(world.hosts.get(0).core());

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoansTest {
   private final Loans loans = new Loans(100);
@@ -83,5 +85,18 @@ class LoansTest {
     first.close();
     assertThatThrownBy(() -> first.growTo(2 * each)).matches(Loans::isShortage);
     assertThat(few.lentBytes()).isEqualTo(each);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The loans that all tokens' queries share know no token",
+      withExceptions = Refusal.class)
+  void queriesLeaveRoomForAnothersReplay() {
+    long each = HeapShares.BYTES_PER_REPLAY;
+    Loans few = new Loans(2 * each);
+    for (int line = 0; line < 2; line++) {
+      few.line(each, recalls::add).during(loan -> new CompletableFuture<>());
+    }
+    few.lend("other", each, recalls::add);
   }
 }
