@@ -10,8 +10,10 @@ Every partition uploaded 850 KB at once. Each got so little of the link that its
 
 ## Fix
 
-`UploadRoom` lets 1 MB be under way at first. The room grows with each answer that comes within a second, and halves with each that does not. Batches of up to 16 KB never wait.
+`UploadRoom` lets 1 MB be under way at first. The room grows with each answer that takes at most half a second longer than that of a batch alone, and halves with each slower one. Batches of up to 16 KB never wait.
 A fixed room was not built: one that suits this link would cap a fast one.
+
+The first fix halved the room at any answer that took over a second. An outside test of it delayed all answers by 1.05 s, and the bridge fell from 20,000 records a second to 4,000.
 
 ## Cost
 

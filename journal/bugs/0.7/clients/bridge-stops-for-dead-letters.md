@@ -10,13 +10,14 @@ A plan is settled only once its bad records are copied, and every failure of tha
 
 ## Fix
 
-A failure that Kafka calls retriable is tried again for as long as it takes. After a second of waiting, `HeldUp` sends empty batches with a watermark that stays behind, and states the records that wait.
+A failure that Kafka calls retriable is tried again for as long as it takes. After a second of waiting, `HeldUp` sends empty batches with a watermark that stays behind, and states the records that wait in Kafka.
+The first fix stated only those that it had read, at most 5,000. An outside test of it found windows of 900,000 events unmarked, which lacked 90,000.
 
 The partition still waits. To go on without the copy would lose it in a crash, unless each mark also named the copies that are owed.
 
 ## Cost
 
-One thread for each plan that has bad records, while they are copied. The backlog that it states is what it has read, at most about 5,000 records a partition. So a partition with under 1% of a window's events marks nothing, like any small sender.
+One thread for each plan that has bad records, while they are copied. The first window can pass unmarked if it ends before the first notice.
 
 ## Tests
 

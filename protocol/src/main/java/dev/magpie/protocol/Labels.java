@@ -32,7 +32,7 @@ public final class Labels implements Comparable<Labels> {
   public static final Labels NONE = new Labels(new byte[1]);
 
   private static final Pattern FLOAT =
-      Pattern.compile("-?\\d{1,20}\\.\\d{1,20}([eE][+-]?\\d{1,2})?");
+      Pattern.compile("-?\\d{1,20}(\\.\\d{1,20})?([eE][+-]?\\d{1,2})?");
   private static final String FIELD = "labels";
   static final String KEY_FORM = "[a-z][a-z0-9_]{0,31}";
 
@@ -127,7 +127,7 @@ public final class Labels implements Comparable<Labels> {
    * a float of it by themselves. Any other number keeps its text.
    */
   public static String textOfNumber(String written) {
-    if (written.indexOf('.') < 0 || !FLOAT.matcher(written).matches()) {
+    if (written.chars().allMatch(Character::isDigit) || !FLOAT.matcher(written).matches()) {
       return written;
     }
     BigDecimal number = new BigDecimal(written).stripTrailingZeros();

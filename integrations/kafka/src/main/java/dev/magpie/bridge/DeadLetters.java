@@ -34,6 +34,10 @@ final class DeadLetters implements AutoCloseable {
     }
   }
 
+  interface Waiter {
+    void run() throws InterruptedException;
+  }
+
   private final @Nullable String topic;
   private final @Nullable Producer<byte[], byte[]> producer;
 
@@ -59,7 +63,7 @@ final class DeadLetters implements AutoCloseable {
    *
    * @param whileWaiting is run after each second of that
    */
-  void setAside(List<Letter> letters, Runnable whileWaiting) throws InterruptedException {
+  void setAside(List<Letter> letters, Waiter whileWaiting) throws InterruptedException {
     if (letters.isEmpty()) {
       return;
     }
@@ -76,7 +80,7 @@ final class DeadLetters implements AutoCloseable {
 
   /** On another thread, since even a send may block for a minute. */
   private boolean tryToCopy(
-      Producer<byte[], byte[]> producer, List<Letter> letters, Runnable whileWaiting)
+      Producer<byte[], byte[]> producer, List<Letter> letters, Waiter whileWaiting)
       throws InterruptedException {
     FutureTask<@Nullable Void> copying =
         new FutureTask<>(

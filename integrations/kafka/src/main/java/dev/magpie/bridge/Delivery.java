@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -93,16 +92,12 @@ record Delivery(
     }
   }
 
-  /**
-   * Tries until there is an answer.
-   *
-   * @param waiting how many later records of the partition have been read
-   */
+  /** Tries until there is an answer. */
   PlanOutcome deliver(
       TopicPartition partition,
       Mark plan,
       List<ConsumerRecord<byte[], byte[]>> records,
-      IntSupplier waiting)
+      LogOffsets log)
       throws InterruptedException {
     EventFormat format = new EventFormat(requireNonNull(plan.fields()));
     List<Event> events = new ArrayList<>();
@@ -140,8 +135,8 @@ record Delivery(
     } catch (Refusal refusal) {
       return resolve(refusal, body, offsets);
     }
-    try (HeldUp held = new HeldUp(cluster, body.source, plan.sequence())) {
-      deadLetters.setAside(bad, () -> held.tell(waiting.getAsInt()));
+    try (HeldUp held = new HeldUp(cluster, body.source, plan)) {
+      deadLetters.setAside(bad, () -> held.tell(log, partition));
     }
     return new PlanOutcome.Settled(new Counts(records.size() - bad.size(), bad.size(), 0));
   }

@@ -7,6 +7,8 @@ import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,19 +30,28 @@ final class HeldUp implements AutoCloseable {
 
   private final ClusterApi cluster;
   private final String source;
-  private final long sinceMs;
+  private final Mark plan;
+  private int backlog;
   private @Nullable String session;
   private long sequence;
 
-  HeldUp(ClusterApi cluster, String source, long sinceMs) {
+  HeldUp(ClusterApi cluster, String source, Mark plan) {
     this.cluster = cluster;
     this.source = source;
-    this.sinceMs = sinceMs;
+    this.plan = plan;
   }
 
-  void tell(int waitingRecords) {
+  /** States the records that wait in Kafka behind the plan. */
+  void tell(LogOffsets log, TopicPartition partition) throws InterruptedException {
+    try {
+      backlog =
+          (int)
+              Math.min(Integer.MAX_VALUE, Math.max(0, log.endOf(partition).offset() - plan.end()));
+    } catch (KafkaException unknown) {
+      LOG.debug("{} states its last backlog again: {}", source, unknown.getMessage());
+    }
     session = session == null ? "held-up-" + UUID.randomUUID() : session;
-    send(session, sinceMs, waitingRecords);
+    send(session, plan.sequence(), backlog);
   }
 
   @Override
@@ -51,9 +62,9 @@ final class HeldUp implements AutoCloseable {
   }
 
   /** One try. A notice that is lost leaves its number unused, which marks the windows too. */
-  private void send(String name, long watermarkMs, int backlog) {
+  private void send(String name, long watermarkMs, int records) {
     byte[] json =
-        Json.toBytes(new Notice(source, name, sequence++, watermarkMs, backlog, List.of()));
+        Json.toBytes(new Notice(source, name, sequence++, watermarkMs, records, List.of()));
     try {
       cluster.readOnce(ClusterApi.hurried(node -> node.send("POST", "/v1/events", json)));
     } catch (IOException | Refusal failure) {

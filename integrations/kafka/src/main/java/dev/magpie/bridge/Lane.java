@@ -52,8 +52,6 @@ final class Lane {
   // Invariant: the batch and then the buffer hold every wanted record in [mark.offset, position).
   private final List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
   private final Deque<ConsumerRecord<byte[], byte[]>> buffer = new ArrayDeque<>();
-  // The buffer's size after the last read.
-  private volatile int waitingRecords;
   private long bufferBytes;
   private long heldBytes;
   private long position;
@@ -97,7 +95,6 @@ final class Lane {
         heldBytes += bytes;
       }
     }
-    waitingRecords = buffer.size();
     position = next.offset();
     if (position >= reach) {
       mark = next.leaderEpoch().map(mark::withLeaderEpoch).orElse(mark);
@@ -145,11 +142,6 @@ final class Lane {
                   + " `magpie replay` shows what is saved")
               .formatted(mark.offset(), partition, Instant.ofEpochMilli(nextSequence - 1));
     }
-  }
-
-  /** About how many records wait behind the batch. Any thread may ask. */
-  int waitingRecords() {
-    return waitingRecords;
   }
 
   /** The memory that its records take. */

@@ -378,7 +378,7 @@ final class Membership implements AutoCloseable {
           senders.submit(
               () -> {
                 delivery.requireFirstReader(lane.partition(), plan, group);
-                return delivery.deliver(lane.partition(), plan, batch, lane::waitingRecords);
+                return delivery.deliver(lane.partition(), plan, batch, log);
               }));
     }
     return true;

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -39,6 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -143,7 +145,7 @@ class DeliveryTest {
         List.of(new ConsumerRecord<>("t", 0, 0, new byte[0], new byte[] {'?'}));
 
     try {
-      assertThat(delivery.deliver(PARTITION, plan, bad, () -> 70))
+      assertThat(delivery.deliver(PARTITION, plan, bad, new LongLog(plan.end() + 70_000)))
           .isEqualTo(new PlanOutcome.Settled(new Counts(0, 1, 0)));
     } finally {
       hearer.stop(0);
@@ -152,8 +154,20 @@ class DeliveryTest {
     assertThat(producer.history()).hasSize(1);
     assertThat(notices)
         .map(notice -> notice.get("watermark_ms") + " " + notice.get("backlog"))
-        .startsWith(plan.sequence() + " 70", plan.sequence() + " 70")
+        .startsWith(plan.sequence() + " 70000", plan.sequence() + " 70000")
         .endsWith(Long.MAX_VALUE + " 0");
+  }
+
+  private record LongLog(long end) implements LogOffsets {
+    @Override
+    public ListOffsetsResultInfo endOf(TopicPartition partition) {
+      return new ListOffsetsResultInfo(end, -1, Optional.empty());
+    }
+
+    @Override
+    public ListOffsetsResultInfo firstSince(TopicPartition partition, long timeMs) {
+      throw new UnsupportedOperationException();
+    }
   }
 
   /** {@link #deliver} gives up after 50 plans. */
@@ -404,7 +418,7 @@ class DeliveryTest {
     for (int plans = 0; plans < 50 && lane.mark().offset() < records.size(); plans++) {
       Mark plan = requireNonNull(lane.nextCommit(clock.nowMs(), true));
       PlanOutcome outcome =
-          delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()), () -> 0);
+          delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()), new TimedLog(0));
       lane.delivered(outcome, clock.nowMs());
     }
     return lane.mark().counts();

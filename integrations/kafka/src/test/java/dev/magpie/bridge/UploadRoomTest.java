@@ -30,6 +30,25 @@ class UploadRoomTest {
     assertThat(fourth.get()).isTrue();
   }
 
+  @Test
+  void answersThatAreAllAlikeSlowLetTheRoomDoubleInEachRound() throws Exception {
+    for (int batches = 1; batches <= 32; batches *= 2) {
+      for (int i = 0; i < batches; i++) {
+        room.take(BATCH);
+      }
+      for (int i = 0; i < batches; i++) {
+        room.giveBack(BATCH, SLOW);
+      }
+    }
+    for (int i = 0; i < 64; i++) {
+      room.take(BATCH);
+    }
+
+    FutureTask<Boolean> oneTooMany = waiting();
+    room.giveBack(BATCH, SLOW);
+    assertThat(oneTooMany.get()).isTrue();
+  }
+
   private FutureTask<Boolean> waiting() throws InterruptedException {
     FutureTask<Boolean> task =
         new FutureTask<>(

@@ -172,7 +172,7 @@ class JsonLabelsTest {
   @Test
   void aWholeNumberIsOneLabelHoweverItIsWritten() {
     BatchJson.Parsed parsed =
-        read(body("", ",'labels':{'s':402.0}", ",'labels':{'s':402}", ",'labels':{'s':'402.0'}"));
+        read(body("", ",'labels':{'s':402.0}", ",'labels':{'s':402e0}", ",'labels':{'s':'402.0'}"));
 
     assertThat(parsed.batch().events())
         .map(event -> event.labels().toString())

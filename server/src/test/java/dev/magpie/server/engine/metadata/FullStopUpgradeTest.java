@@ -71,6 +71,13 @@ class FullStopUpgradeTest {
     assertRaisedAfterTheLastLook(dir, 9, "55-", "nnn", "nnn");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"55-", "66-"})
+  void aFolderStaysInFormat10WhileAVoterRunsAnEarlierRelease(String looks, @TempDir Path dir)
+      throws Exception {
+    assertRaisedAfterTheLastLook(dir, 10, looks, "nnn", "nnn");
+  }
+
   @Test
   void aClusterOnAnExternalBookKeeperIsRefusedWithTheCommandThatMovesIt(@TempDir Path dir)
       throws Exception {
@@ -86,7 +93,7 @@ class FullStopUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {8, 9})
+  @ValueSource(ints = {8, 9, 10})
   void theClusterKeepsItsFormatWhileAnOldNodeIsPresent(int format, @TempDir Path dir)
       throws Exception {
     try (Rig rig = new Rig(dir, 1)) {
@@ -110,7 +117,7 @@ class FullStopUpgradeTest {
         assertThat(ClusterDefinition.formatOf(old.getData(Metadata.DEFINITION_PATH, false, null)))
             .isEqualTo(format);
       }
-      assertThat(joining.get().format()).isEqualTo(10);
+      assertThat(joining.get().format()).isEqualTo(11);
     }
   }
 
@@ -139,8 +146,8 @@ class FullStopUpgradeTest {
   }
 
   /**
-   * Each voter has a letter for each look: o for 0.3.0, 4 for 0.4.0, 5 for 0.5.0, n for this
-   * release, - for a closed port and ? for silence.
+   * Each voter has a letter for each look: o for 0.3.0, 4 for 0.4.0, 5 for 0.5.0, 6 for 0.6.0, n
+   * for this release, - for a closed port and ? for silence.
    */
   private static void assertRaisedAfterTheLastLook(Path dir, int format, String... voters)
       throws Exception {
@@ -166,7 +173,11 @@ class FullStopUpgradeTest {
                 case '4' ->
                     failedFuture(
                         new NoAnswer(address, "it runs Magpie 0.4.0, which speaks only format 9"));
-                case '5' -> completedFuture(request.replyType().cast(new Release("0.5.0", 9, 10)));
+                case '5' ->
+                    failedFuture(
+                        new NoAnswer(
+                            address, "it runs Magpie 0.5.0, which speaks only format 9 or 10"));
+                case '6' -> completedFuture(request.replyType().cast(new Release("0.6.0", 10, 11)));
                 case 'n' -> completedFuture(request.replyType().cast(Version.RELEASE));
                 case '-' -> failedFuture(new NoAnswer(address, "Connection refused", true));
                 default -> failedFuture(new NoAnswer(address, ms + " ms passed"));
@@ -181,7 +192,7 @@ class FullStopUpgradeTest {
       new FullStopUpgrade(scripted).raiseFolder(config, rig.voters);
 
       assertThat(formats).containsOnly(format).hasSize(voters.length * voters[0].length());
-      assertThat(formatOf(data)).isEqualTo(10);
+      assertThat(formatOf(data)).isEqualTo(11);
     }
   }
 

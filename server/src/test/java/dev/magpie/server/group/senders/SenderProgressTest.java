@@ -116,10 +116,11 @@ class SenderProgressTest {
       IntStream.range(0, 3).forEach(unused -> group.seal());
     }
     IntStream.range(0, 1500).forEach(i -> saveSmall(i, 1));
+    long before = group.unaffirmed().values().stream().mapToLong(events -> events).sum();
     group.send(0, 0, 10_000);
 
     assertThat(group.unaffirmed().values().stream().mapToLong(events -> events).sum())
-        .isGreaterThanOrEqualTo(1000);
+        .isGreaterThanOrEqualTo(before + 1000);
   }
 
   @Test
