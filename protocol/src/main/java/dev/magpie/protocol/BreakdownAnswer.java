@@ -113,7 +113,7 @@ public record BreakdownAnswer(
         range.lateEvents(),
         range.lateEventsExact(),
         Math.min(table.events.upper(), range.foreignEvents()),
-        range.sampledEvents(),
+        range.allSampled(),
         view,
         advice,
         table.by,

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param uncountedEvents they have their own time in these windows, and count after them
  * @param earlyEvents likewise, and count before them
  * @param foreignEvents they count in these windows, and have their own time outside them
+ * @param sampledElsewhere those of the uncounted and early ones that may be sampled spans
  * @param doubtfulEvents they may tell of the same request as another
  * @param bounded whether those counts cover all that {@code cutShort} and {@code lateHiddenIn}
  *     stand for
@@ -40,6 +41,7 @@ public record RangeFacts(
     long earlyEvents,
     long foreignEvents,
     long sampledEvents,
+    long sampledElsewhere,
     long doubtfulEvents,
     boolean bounded)
     implements RangeAnswer {
@@ -94,6 +96,7 @@ public record RangeFacts(
         0,
         0,
         0,
+        0,
         false);
   }
 
@@ -116,7 +119,12 @@ public record RangeFacts(
 
   /** Whether {@link #byOwnTime} holds. Otherwise any number of requests may be hidden. */
   public boolean provesBounds() {
-    return bounded && missing.isEmpty() && sampledEvents == 0;
+    return bounded && missing.isEmpty() && allSampled() == 0;
+  }
+
+  /** At most so many sampled spans count in these windows, or belong to them. */
+  public long allSampled() {
+    return sampledEvents + sampledElsewhere;
   }
 
   /** The requests whose own time lies here, of a kind of which so many events count here. */
@@ -205,6 +213,7 @@ public record RangeFacts(
         earlyEvents,
         foreignEvents,
         sampledEvents,
+        sampledElsewhere,
         doubtfulEvents,
         isBounded);
   }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param slo null in a point
  * @param merchant null for all traffic
  * @param foreignEvents at most so many events count in the range, and belong to another time
+ * @param sampledEvents those that count in the range, and those that may belong to it
  * @param good the share of good events, which is 1 if there are no events
  * @param budgetLeft 1 minus {@code burn}: negative once the range has more bad events than allowed
  * @param burn the share of bad ones among the counted events, divided by the share that is allowed
@@ -137,7 +138,7 @@ public record SloStatus(
         range.lateEvents(),
         range.lateEventsExact(),
         Math.min(counted.events, range.foreignEvents()),
-        range.sampledEvents(),
+        range.allSampled(),
         range.byOwnTime(counted.events),
         bad,
         counted.slow,

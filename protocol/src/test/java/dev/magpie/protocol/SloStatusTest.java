@@ -41,6 +41,7 @@ class SloStatusTest {
         0,
         0,
         sampled,
+        0,
         doubtful,
         cutShort.isEmpty());
   }

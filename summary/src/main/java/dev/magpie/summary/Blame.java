@@ -42,6 +42,11 @@ public record Blame(long count, List<String> prefixes) {
         && sources.stream().noneMatch(name -> prefixes.stream().anyMatch((name + END)::startsWith));
   }
 
+  /** At most so many of all these are of the given sources. No source stands for all. */
+  public long within(long total, Collection<String> sources) {
+    return !sources.isEmpty() && clears(sources, total) ? 0 : total;
+  }
+
   private Blame with(List<String> more) {
     NavigableSet<String> all = new TreeSet<>(prefixes);
     for (String prefix : more) {
@@ -77,7 +82,7 @@ public record Blame(long count, List<String> prefixes) {
     return longest;
   }
 
-  long heapBytes() {
+  public long heapBytes() {
     return prefixes.stream().mapToLong(prefix -> 52 + 2L * prefix.length()).sum();
   }
 

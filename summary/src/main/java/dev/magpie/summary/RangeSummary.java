@@ -345,7 +345,7 @@ public final class RangeSummary {
 
   /** Likewise, at most so many of their events are {@link #sampled}. */
   public long sampledFor(Set<String> sources) {
-    return !sources.isEmpty() && doubts.sampled().clears(sources, sampled) ? 0 : sampled;
+    return doubts.sampled().within(sampled, sources);
   }
 
   /** The same, with so many of its events noted as sampled spans, as failed, and as doubtful. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.cli.backup.AnswerJudge.Span;
 import dev.magpie.cli.backup.RandomHistory.Trouble;
+import dev.magpie.protocol.SloStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -97,6 +98,25 @@ class AnswerPropertiesTest {
           Math.max(all.from(), from - from % HOUR), Math.min(all.to(), to - to % HOUR + HOUR - 1));
     }
     return new Span(from, to);
+  }
+
+  @Test
+  void aSampledSpanThatCameLateLeavesItsOwnRangeUnproven() throws IOException {
+    try (RandomHistory history =
+        new RandomHistory(
+            new SplittableRandom(0), Set.of(Trouble.LATE, Trouble.EARLY, Trouble.SAMPLED))) {
+      history.defineAll();
+      history.live(DAY);
+
+      assertThat(history.sampledWindows).hasSizeGreaterThan(2);
+      for (long own : history.sampledWindows) {
+        SloStatus status = history.cluster.api.slo("pay", null, new Span(own, own).parameters());
+        assertThat(status.sampledEvents() > 0 || !status.missing().isEmpty())
+            .as("%s", status)
+            .isTrue();
+        assertThat(status.verdict()).isEqualTo(SloStatus.UNPROVEN);
+      }
+    }
   }
 
   @Test

@@ -224,9 +224,10 @@ final class RandomHistory implements AutoCloseable {
         failed.merge(one.region(), 1L, Long::sum);
       }
     }
-    boolean isSampled = happens(Trouble.SAMPLED, 80);
+    SavedRequest last = events.get(events.size() - 1);
+    boolean isSampled = happens(Trouble.SAMPLED, last.own() == window ? 80 : 3);
     if (isSampled) {
-      sampledWindows.add(window);
+      sampledWindows.add(last.own());
     }
     long redated = events.stream().filter(one -> one.own() != window).count();
     RangeSummary summary =

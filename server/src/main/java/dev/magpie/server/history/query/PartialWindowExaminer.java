@@ -9,8 +9,8 @@ import dev.magpie.server.history.rollup.Surroundings;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.LateEvents.Strays;
+import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary.Gap;
-import dev.magpie.summary.RangeSummary.Run;
 import dev.magpie.summary.WindowTally;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -71,17 +71,21 @@ public final class PartialWindowExaminer {
     CompletableFuture<?> done = completedFuture(null);
     for (Gap gap : gaps) {
       done =
-          done.thenCompose(before -> queries.lateEventsIn(gap))
-              .thenCompose(
-                  late -> around.examined().add(new Run(gap.from(), gap.to()), straysOf(late)))
+          done.thenCompose(
+                  before -> queries.lateEventsIn(gap, (late, found) -> lineOf(gap, late, found)))
+              .thenCompose(around.examined()::add)
               .exceptionally(failure -> false);
     }
     return done;
   }
 
-  private static Strays straysOf(WindowTally late) {
+  private static ExaminedWindows.Line lineOf(Gap gap, WindowTally late, QuerySummary found) {
     LongSummaryStatistics own = new LongSummaryStatistics();
     late.forEach((window, count) -> own.accept(window));
-    return new Strays(late.total(), own.getMin(), own.getMax());
+    return new ExaminedWindows.Line(
+        gap.from(),
+        gap.to(),
+        new Strays(late.total(), own.getMin(), own.getMax()),
+        found.sampled() > 0);
   }
 }

@@ -202,10 +202,14 @@ public final class Queries {
             loop);
   }
 
-  /** See {@link QueryRun#lateEventsIn}. They may be of any time. */
-  CompletableFuture<WindowTally> lateEventsIn(RangeSummary.Gap gap) {
+  /**
+   * See {@link QueryRun#lateEventsIn}. They may be of any time. The summary is of all that was
+   * read.
+   */
+  <T> CompletableFuture<T> lateEventsIn(
+      RangeSummary.Gap gap, BiFunction<WindowTally, QuerySummary, T> outcome) {
     PartFold fold = new PartFold(context, threads, foldMemory, noViews -> {});
-    CompletableFuture<WindowTally> found = new CompletableFuture<>();
+    CompletableFuture<T> found = new CompletableFuture<>();
     found.whenComplete((late, failure) -> fold.close());
     Rollup.Windows anyTime = new Rollup.Windows(Long.MIN_VALUE, gap.to());
     QueryRun run =
@@ -221,7 +225,10 @@ public final class Queries {
             found::isDone,
             false);
     loop.after(
-        completedFuture(gap).thenComposeAsync(run::lateEventsIn, loop),
+        completedFuture(gap)
+            .thenComposeAsync(run::lateEventsIn, loop)
+            .thenCompose(
+                late -> fold.root().thenApply(root -> outcome.apply(late, root.summary()))),
         found::complete,
         found::completeExceptionally);
     return found;
@@ -284,6 +291,7 @@ public final class Queries {
             ? 0
             : Math.max(0, root.redated() - covered.late() + covered.lateAfter()),
         root.sampled(),
+        0,
         root.doubts().total(),
         // A scan does not look for early events unless it counts them.
         false);

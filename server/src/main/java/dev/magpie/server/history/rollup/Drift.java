@@ -10,6 +10,8 @@ import dev.magpie.summary.RangeSummary.Run;
 record Drift(Kind kind, Run countsIn, Strays own) {
   enum Kind {
     LATE,
+    /** Late, and perhaps sampled spans. */
+    SAMPLED,
     EARLY,
     /** Late, by a day at most as far as anyone can tell. */
     UNRECORDED

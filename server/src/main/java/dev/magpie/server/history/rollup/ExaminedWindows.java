@@ -23,8 +23,11 @@ public final class ExaminedWindows {
   /** Of under 150 bytes each. Beyond that the oldest are forgotten. */
   private static final int MAX_LINES = 4000;
 
-  /** The shards that these windows lack have saved so many late events there. */
-  record Line(long from, long to, Strays late) {}
+  /**
+   * The shards that these windows lack have saved so many late events there, and perhaps sampled
+   * spans.
+   */
+  public record Line(long from, long to, Strays late, boolean maySample) {}
 
   record Stored(List<Line> lines) {}
 
@@ -70,18 +73,23 @@ public final class ExaminedWindows {
   List<Drift> from(long window) {
     return known.stream()
         .filter(line -> line.to >= window)
-        .map(line -> new Drift(Drift.Kind.LATE, new Run(line.from, line.to), line.late))
+        .map(
+            line ->
+                new Drift(
+                    line.maySample ? Drift.Kind.SAMPLED : Drift.Kind.LATE,
+                    new Run(line.from, line.to),
+                    line.late))
         .toList();
   }
 
   /** If another change comes between, nothing is added, and the windows are examined again. */
-  public CompletableFuture<Boolean> add(Run windows, Strays late) {
+  public CompletableFuture<Boolean> add(Line line) {
     return documents
         .read(NAME)
         .thenCompose(
             stored -> {
               List<Line> lines = new ArrayList<>(linesIn(stored));
-              lines.add(new Line(windows.from(), windows.to(), late));
+              lines.add(line);
               lines.subList(0, Math.max(0, lines.size() - MAX_LINES)).clear();
               return documents.write(NAME, Json.toBytes(new Stored(lines)), stored.version());
             });

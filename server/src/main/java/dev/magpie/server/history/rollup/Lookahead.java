@@ -7,8 +7,10 @@ import dev.magpie.summary.WindowTally;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * What the windows around a range hold of its events. Beside its own summaries, an answer depends
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * @param isRead false if they cannot be read just now, and so may hold anything
  * @param late by their own window
  * @param gaps those of the later windows
+ * @param sampling the parts whose sampled spans may belong to the range
  */
 record Lookahead(
     boolean isRead,
@@ -24,11 +27,12 @@ record Lookahead(
     SortedMap<LateEvents.Key, Long> named,
     List<Drift> drifts,
     List<Gap> gaps,
+    List<Redated> sampling,
     BlindSpots blind) {
 
   static Lookahead unread(BlindSpots blind) {
     return new Lookahead(
-        false, WindowTally.NONE, LateEvents.NONE.named(), List.of(), List.of(), blind);
+        false, WindowTally.NONE, LateEvents.NONE.named(), List.of(), List.of(), List.of(), blind);
   }
 
   /** Reads a few dozen summaries, however far the others reach, and more only for their drifts. */
@@ -41,7 +45,8 @@ record Lookahead(
       ArchiveWalk walk) {
     List<FixedRange> around = new ArrayList<>(later.parts(hours));
     around.addAll(earlier.parts(hours));
-    return walk.redatedIn(around, held -> held.blursEdgeOf(range))
+    Predicate<Redated> maySample = part -> part.sampledOf(range, Set.of()) > 0;
+    return walk.redatedIn(around, maySample.or(part -> part.blursEdgeOf(range)))
         .thenApply(
             parts -> {
               LateEvents all = LateEvents.sum(parts.stream().map(Redated::held).toList());
@@ -59,6 +64,7 @@ record Lookahead(
                       .filter(drift -> drift.mayBelongTo(range))
                       .toList(),
                   gaps,
+                  parts.stream().filter(maySample).toList(),
                   blind);
             });
   }
@@ -67,6 +73,7 @@ record Lookahead(
     return late.heapBytes()
         + 400L * named.size()
         + 128L * (drifts.size() + gaps.size())
+        + sampling.stream().mapToLong(Redated::heapBytes).sum()
         + blind.heapBytes();
   }
 }

@@ -102,6 +102,7 @@ final class RangeDoubt {
     } else {
       drifts.addAll(redated.drifts());
     }
+    addSampling(redated);
     if (part.to() < whole.run().from()) {
       return;
     }
@@ -119,6 +120,13 @@ final class RangeDoubt {
     steps.get(step).add(part, held, sources);
     open.add(new Open(redated.windows(), steps.get(step), held));
     sink.accept(part, step);
+  }
+
+  private void addSampling(Redated part) {
+    if (part.sampled() > 0) {
+      whole.addSampling(part, sources);
+      steps.forEach(one -> one.addSampling(part, sources));
+    }
   }
 
   private boolean blursAnEdge(Redated part) {
@@ -146,6 +154,7 @@ final class RangeDoubt {
 
   private RangeDoubt finish(Lookahead around) {
     credit(around.late());
+    around.sampling().forEach(this::addSampling);
     judgeBefore(Long.MAX_VALUE);
     List<Missing> missing = span.missing(gaps);
     gaps.addAll(around.gaps());

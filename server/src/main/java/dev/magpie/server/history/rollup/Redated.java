@@ -1,11 +1,13 @@
 package dev.magpie.server.history.rollup;
 
+import dev.magpie.summary.Blame;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.LateEvents.Strays;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -14,8 +16,15 @@ import java.util.stream.Stream;
  * @param held only what it says of windows outside the range
  * @param drifts the redated events that are not counted by their own window
  * @param gaps nothing is known of what counts there
+ * @param sampled its sampled spans. Nothing says whether those are the redated ones
  */
-record Redated(Run windows, LateEvents held, List<Drift> drifts, List<Gap> gaps) {
+record Redated(
+    Run windows,
+    LateEvents held,
+    List<Drift> drifts,
+    List<Gap> gaps,
+    long sampled,
+    Blame samplers) {
   static Redated of(RangeSummary summary, long horizon) {
     Run windows = new Run(summary.from(), summary.to());
     LateEvents all = summary.lateEvents();
@@ -31,7 +40,22 @@ record Redated(Run windows, LateEvents held, List<Drift> drifts, List<Gap> gaps)
                 new Drift(Drift.Kind.UNRECORDED, windows, unrecorded))
             .filter(drift -> drift.events() > 0)
             .toList(),
-        summary.gaps());
+        summary.gaps(),
+        summary.sampled(),
+        summary.doubts().sampled());
+  }
+
+  /**
+   * At most so many of its sampled spans belong to other windows in that range. No source stands
+   * for all.
+   */
+  long sampledOf(Run range, Set<String> sources) {
+    if (samplers.within(sampled, sources) == 0) {
+      return 0;
+    }
+    long strays =
+        drifts.stream().filter(drift -> drift.mayBelongTo(range)).mapToLong(Drift::events).sum();
+    return Math.min(sampled, strays + held.late().within(range.from(), range.to()).total());
   }
 
   /** Whether its children may tell better how many of its drifts' events belong to that range. */
@@ -40,6 +64,10 @@ record Redated(Run windows, LateEvents held, List<Drift> drifts, List<Gap> gaps)
   }
 
   long heapBytes() {
-    return 300 + held.heapBytes() + 120L * drifts.size() + 128L * gaps.size();
+    return 300
+        + samplers.heapBytes()
+        + held.heapBytes()
+        + 120L * drifts.size()
+        + 128L * gaps.size();
   }
 }

@@ -178,7 +178,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
           doubt.whole().facts().missing().stream()
               .filter(run -> grid.pointAt(run.from()) <= point && point <= grid.pointAt(run.to()))
               .toList();
-      String status = new Lacks(missing, marks, all.lateHiddenIn()).word(all.sampledEvents());
+      String status = new Lacks(missing, marks, all.lateHiddenIn()).word(all.allSampled());
       boolean isRedated = hasForeign && status.equals(WindowResult.COMPLETE);
       return new MerchantReport.Point(
           all.startMs(), all.endMs(), isRedated ? MerchantReport.REDATED : status, counts);

@@ -61,6 +61,7 @@ final class RunDoubt {
   private final Map<String, Long> doubtfulOfWanted = new HashMap<>();
   private long doubtful;
   private long sampled;
+  private long sampledElsewhere;
 
   private final List<Run> marked = new ArrayList<>();
   private final List<Run> overOnePercent = new ArrayList<>();
@@ -112,6 +113,13 @@ final class RunDoubt {
       Map<LateEvents.Key, Long> mine = LateEvents.within(names, run.from(), run.to());
       late.add(events, mine);
       uncounted.add(events, mine);
+    }
+  }
+
+  /** Takes any part with sampled spans. One within these windows is passed over. */
+  void addSampling(Redated part, Set<String> sources) {
+    if (part.windows().from() < run.from() || part.windows().to() > run.to()) {
+      sampledElsewhere += part.sampledOf(run, sources);
     }
   }
 
@@ -175,6 +183,10 @@ final class RunDoubt {
             eventsOf(drifts, drift -> drift.mayCountBefore(run)),
             foreign.all,
             sampled,
+            sampledElsewhere
+                + eventsOf(
+                    drifts,
+                    drift -> drift.kind() == Drift.Kind.SAMPLED && drift.mayCountAfter(run)),
             doubtful,
             bounded);
   }
@@ -212,6 +224,7 @@ final class RunDoubt {
         facts.earlyEvents(),
         foreign.mostOf(merchant),
         sampled,
+        facts.sampledElsewhere(),
         doubtfulOfWanted.getOrDefault(merchant, 0L),
         facts.bounded());
   }
