@@ -88,6 +88,8 @@ public record Series(
         Bounds failed,
         List<BreakdownAnswer.Row> byRegion) {
       BreakdownAnswer.Row row = all.rows().isEmpty() ? null : all.rows().get(0);
+      Bounds events = range.withLate(all.events());
+      Bounds failures = range.withLate(failed);
 
       return new Point(
           range.from(),
@@ -96,11 +98,11 @@ public record Series(
           range.endMs(),
           range.status(),
           !range.cutShort().isEmpty(),
-          all.events().lower(),
+          events.lower(),
           0,
           range.lateEvents(),
           range.sampledEvents(),
-          failed.lower(),
+          failures.lower(),
           byRegion.stream()
               .map(
                   region ->
@@ -108,18 +110,19 @@ public record Series(
                           Objects.requireNonNull(region.labels().get(Conditions.REGION)),
                           region.events().lower(),
                           region.failedEvents().lower(),
-                          region.percentiles()))
+                          null,
+                          region.percentiles(),
+                          null,
+                          Math.min(range.doubtfulEvents(), region.events().lower())))
               .sorted(Comparator.comparing(WindowResult.Region::region))
               .toList(),
-          new Rollup.AllRegions(
-              all.events().lower(), row == null ? List.of() : row.percentiles(), null),
-          upperOf(all.events(), range),
-          upperOf(failed, range));
+          new Rollup.AllRegions(events.lower(), row == null ? List.of() : row.percentiles(), null),
+          upperOf(events),
+          upperOf(failures));
     }
 
-    private static @Nullable Long upperOf(Bounds counted, RangeFacts range) {
-      long upper = range.withLate(counted).upper();
-      return upper > counted.lower() ? upper : null;
+    private static @Nullable Long upperOf(Bounds count) {
+      return count.agree() ? null : count.upper();
     }
   }
 

@@ -22,6 +22,25 @@ class SeriesTest {
   }
 
   @Test
+  void doubtfulSpansLowerAPointsCounts() {
+    RangeFacts range =
+        new RangeFacts(
+            0, 0, 0, 1000, List.of(), List.of(), List.of(), 0, true, 0, 0, 0, 0, 0, 100, true);
+    Bounds counted = new Bounds(200, 200);
+
+    Series.Point point =
+        Series.Piece.of(
+                range,
+                new BreakdownAnswer.Table(List.of(), counted, List.of(), 0),
+                counted,
+                List.of())
+            .point();
+
+    assertThat(List.of(point.events(), point.failedEvents())).containsOnly(100L);
+    assertThat(point.eventsUpper()).isEqualTo(200).isEqualTo(point.failedEventsUpper());
+  }
+
+  @Test
   void onlyAPointsOwnSourceSaysWhatItLacks() {
     Missing inResult = new Missing(1, 1, Missing.SHARDS, List.of(0));
     RangeFacts.Stepped published =

@@ -370,9 +370,20 @@ final class AnswerJudge {
       List<SavedRequest> here = counted(answer, Span.of(point), any -> true);
       for (String field : List.of("events", "failed_events")) {
         long said = point.get(field).asLong();
-        assertThat(here.stream().filter(one -> field.equals("events") || one.failed()).count())
+        assertThat(
+                requests(here).stream()
+                    .filter(one -> field.equals("events") || one.failed())
+                    .count())
             .as("%s of %s", field, point)
             .isBetween(said, point.path(field + "_upper").asLong(said));
+      }
+      for (JsonNode region : point.get("regions")) {
+        assertThat(region.path("doubtful_events").asLong())
+            .isGreaterThanOrEqualTo(
+                here.stream()
+                    .filter(
+                        one -> one.isRepeat() && one.region().equals(region.get("region").asText()))
+                    .count());
       }
       for (JsonNode region : answer.get("region_events")) {
         assertThat(region.get("events").get(i).asLong())
