@@ -390,6 +390,7 @@ final class MemoryCluster implements AutoCloseable {
       case "lookForRestoredMarks" -> past.lookForMarks();
       case "oldestEvents" -> Long.MAX_VALUE;
       case "firstWindow" -> firstWindow;
+      case "loans" -> new Loans(1L << 30);
       case "arrivalMs" -> OptionalLong.empty();
       case "known" -> published;
       case "published" -> completedFuture(published);
