@@ -19,8 +19,6 @@ const SINGLE = 2 ** 15 - 1;
 const EVENTS_FOR_EACH_SPARED = 64;
 /** A number holds any step between times that are nearer to zero, also in zigzag. */
 const NEAR_MS = 2 ** 50;
-/** Of a step between other times, a number holds so many low bits. */
-const MOST_LOW_BITS = 48;
 
 /**
  * A spooled batch is encoded anew for each try, so the same events without a list must give the same bytes in every release.
@@ -91,8 +89,14 @@ function writeTimes(out, times, options) {
   out.unsigned(options | (signed ? SIGNED_STEPS : 0)).signed(times[0] ?? 0);
   if (steps.length === 0 || times.every((timeMs) => Math.abs(timeMs) < NEAR_MS)) return writeRice(out, signed ? steps.map(zigzag) : steps);
   const exact = times.slice(1).map((timeMs, before) => BigInt(timeMs) - BigInt(times[before] ?? 0)).map((step) => (signed ? (step << 1n) ^ (step >> 63n) : step));
-  const k = Math.min(lowBitsFor(exact.map(Number)), MOST_LOW_BITS);
-  return writeSplit(out, k, exact.map((step) => Number(BigInt.asUintN(k, step))), exact.map((step) => Number(step >> BigInt(k))));
+  const k = lowBitsFor(exact.map(Number));
+  return writeSplit(out, k, exact.map((step) => Number(step >> BigInt(k))), () => {
+    for (const step of exact) {
+      out.bits(Number(BigInt.asUintN(32, step)), Math.min(k, 32));
+      out.bits(Number(step >> 32n), Math.max(k - 32, 0));
+    }
+    out.endColumn();
+  });
 }
 
 /** @param {number[]} values */
@@ -108,17 +112,18 @@ function writeRice(out, values) {
   if (values.length === 0) return;
   const k = lowBitsFor(values);
   const unit = 2 ** k;
-  writeSplit(out, k, values, values.map((value) => Math.floor(value / unit)));
+  writeSplit(out, k, values.map((value) => Math.floor(value / unit)), () => out.column(values, k));
 }
 
 /**
  * @param {FrameWriter} out
  * @param {number} k
- * @param {number[]} values of which only the lowest k bits count
- * @param {number[]} highs their other bits
+ * @param {number[]} highs the values without their lowest k bits
+ * @param {() => void} writeLows
  */
-function writeSplit(out, k, values, highs) {
-  out.unsigned(k).unsigned(Math.ceil(highs.reduce((sum, high) => sum + high + 1, 0) / 8)).column(values, k);
+function writeSplit(out, k, highs, writeLows) {
+  out.unsigned(k).unsigned(Math.ceil(highs.reduce((sum, high) => sum + high + 1, 0) / 8));
+  writeLows();
   for (let high of highs) {
     for (; high >= 16; high -= 16) out.bits(0, 16);
     out.bits(1 << high, high + 1);

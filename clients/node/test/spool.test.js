@@ -85,7 +85,7 @@ async function setUp(t) {
   const newClient = (options) => clients[clients.push(new MagpieClient({ source: "a", urls, spool, logger: { warn() {} }, ...options })) - 1];
   const list = (path) => {
     try {
-      return readdirSync(path, { withFileTypes: true }).flatMap((entry) => (/\.(new|sent)$/.test(entry.name) ? join(path, entry.name) : list(join(path, entry.name))));
+      return readdirSync(path, { withFileTypes: true }).flatMap((entry) => (entry.isFile() ? join(path, entry.name) : list(join(path, entry.name))));
     } catch {
       return [];
     }
@@ -157,6 +157,7 @@ describe("a spool", { concurrency: true }, () => {
     node.answer = receipt;
     // The batch has been evicted once another has come.
     await until(() => node.batches.length > 0);
+    assert.deepEqual(await client.flush(100), { ...NONE, spooled: 1 });
     client.record("acct", "eu", 2);
     client.record("acct", "eu", 3);
     void client.flush(0);

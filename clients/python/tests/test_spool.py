@@ -83,7 +83,10 @@ class SpoolTest(unittest.TestCase):
         return client
 
     def files(self):
-        return sorted(Path(folder, name) for folder, _, names in os.walk(self.spool) for name in names if name.endswith((".new", ".sent")))
+        return sorted(Path(folder, name) for folder, _, names in os.walk(self.spool) for name in names if not name.endswith(".lock"))
+
+    def batch_files(self):
+        return [file for file in self.files() if file.suffix in (".new", ".sent")]
 
     def wait_until(self, condition):
         deadline = time.monotonic() + 60
@@ -175,7 +178,7 @@ class SpoolTest(unittest.TestCase):
         failures, sync = [], Folder.sync
 
         def failing(folder):
-            if self.files():
+            if self.batch_files():
                 failures.append(OSError(errno.EIO, "bad disk"))
                 raise failures[-1]
             sync(folder)

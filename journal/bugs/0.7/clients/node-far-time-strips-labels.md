@@ -11,6 +11,7 @@ A step between such times does not fit a number, so the batch went in rows, whic
 ## Fix
 
 Those steps are computed as `BigInt`. Batches with ordinary times keep their bytes.
+The first version kept at most 48 low bits, so a batch of only far times had more high bits than a node takes. `ClientListsIT` showed that.
 
 ## Cost
 

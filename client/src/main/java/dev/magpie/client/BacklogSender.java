@@ -128,8 +128,8 @@ final class BacklogSender implements Host.Guest {
         return NEVER;
       }
       unsettled = loading.isCompletedExceptionally() ? null : loading.join();
+      lacksDisk = loading.isCompletedExceptionally();
       loading = null;
-      lacksDisk = unsettled == null && spool.counts.hasBacklog();
     }
     if (unsettled == null) {
       resumeAtMs = nowMs + TROUBLE_PAUSE_MS;

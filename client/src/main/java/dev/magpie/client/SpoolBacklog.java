@@ -133,11 +133,11 @@ final class SpoolBacklog {
     nextSequence = 0;
   }
 
-  /** The first file, which stays first until it is settled. Null if none can be sent now. */
+  /** The first file, which stays first until it is settled. Null if there is none. */
   @Nullable Next next(long stampMs, int form) throws IOException {
     if (couldNotSettle) {
       couldNotSettle = false;
-      return null;
+      throw new IOException("its backlog waits for room");
     }
     if (files.isEmpty()) {
       files.addAll(unreadable);
@@ -165,6 +165,9 @@ final class SpoolBacklog {
         folder.sync();
         return next;
       }
+    }
+    if (!unreadable.isEmpty()) {
+      throw new IOException("none of its files can be read and renamed");
     }
     return null;
   }

@@ -357,7 +357,8 @@ final class SpoolFolder {
             throw failure;
           }
           if (!isChecked) {
-            Warnings.SPOOL.warn("{} cannot sync the folders of its spool: {}", source, failure);
+            Warnings.SPOOL.warn(
+                "{} cannot sync the folders of its spool: {}", source, failure.toString());
           }
         }
       }
@@ -557,7 +558,7 @@ final class SpoolFolder {
     return (leftIn == null ? own : leftIn).resolve(name.text());
   }
 
-  private static String draftName(SpoolName name, String split) {
+  static String draftName(SpoolName name, String split) {
     return name.text() + "." + split + ".tmp";
   }
 }

@@ -84,7 +84,8 @@ final class SpoolLeftovers {
       } catch (NoSuchFileException anotherWasQuicker) {
         // It will send the files.
       } catch (IOException failure) {
-        Warnings.SPOOL.warn("{} cannot take over what another has spooled: {}", source, failure);
+        Warnings.SPOOL.warn(
+            "{} cannot take over what another has spooled: {}", source, failure.toString());
       }
     }
   }

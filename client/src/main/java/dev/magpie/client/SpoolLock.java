@@ -21,12 +21,15 @@ final class SpoolLock {
 
   /**
    * A process loses a lock when it closes any channel to that file, so it must know its own locks
-   * by their names. Only a property is shared by the copies of this class in all class loaders.
+   * by their names. Only a property is shared by the copies of this class in all class loaders. A
+   * child may be given its parent's properties.
    */
   private static final String PROCESS =
       (String)
           System.getProperties()
-              .computeIfAbsent("dev.magpie.client.process", unset -> MagpieClient.randomName());
+              .computeIfAbsent(
+                  "dev.magpie.client.process." + ProcessHandle.current().pid(),
+                  unset -> MagpieClient.randomName());
 
   /** The name that the lock and its folder begin with. */
   final String owner;

@@ -92,17 +92,20 @@ class SpoolTest {
     Client killed = new Client();
     killed.write(draftOf(events));
     Path whole = files().get(0);
-    List<String> parts = new ArrayList<>();
+    List<SpoolName> parts = new ArrayList<>();
     for (List<Event> half : List.of(events.subList(0, 4), events.subList(4, 10))) {
       byte[] bytes = SpoolFile.of("api", draftOf(half)).toBytes();
-      parts.add(SpoolName.fresh(half.size(), bytes.length).text());
-      Files.write(whole.resolveSibling(parts.get(parts.size() - 1) + ".abc.tmp"), bytes);
+      parts.add(SpoolName.fresh(half.size(), bytes.length));
+      Files.write(
+          whole.resolveSibling(SpoolFolder.draftName(parts.get(parts.size() - 1), "abc")), bytes);
     }
     if (steps > 0) {
-      Files.move(whole, whole.resolveSibling("abc.split"));
+      Files.move(whole, whole.resolveSibling("abc" + SpoolFolder.SPLIT));
     }
-    for (String part : parts.subList(0, Math.max(0, steps - 1))) {
-      Files.move(whole.resolveSibling(part + ".abc.tmp"), whole.resolveSibling(part));
+    for (SpoolName part : parts.subList(0, Math.max(0, steps - 1))) {
+      Files.move(
+          whole.resolveSibling(SpoolFolder.draftName(part, "abc")),
+          whole.resolveSibling(part.text()));
     }
     killed.folder.release();
 
@@ -213,16 +216,43 @@ class SpoolTest {
         .flatMap(stored -> stored.batch().events())
         .containsExactly(new Event(0, "live", "eu", 1));
     assertThat(List.of(sender.stats().saved(), sender.stats().spooled())).containsOnly(1L);
+    CompletableFuture<ClientStats> flushed = sender.whenSettled();
+    for (long endMs = EventLoop.nowMs() + 60_000; !flushed.isDone(); host.run(500)) {
+      assertThat(EventLoop.nowMs()).as("a flush ends while the disk hangs").isLessThan(endMs);
+      Thread.sleep(100);
+    }
+    outbox.add(0, 0, "last", "eu", 1, false);
     sender.stop();
     mended.complete(null);
+    sender.whenStopped().get();
     Client next = new Client();
     next.folder.learnCluster("ours");
-    List<Event> left = next.drain();
-    // Until the spool's thread has ended the lock.
-    for (; left.isEmpty(); left = next.drain()) {
-      Thread.sleep(10);
+    assertThat(next.drain())
+        .containsExactlyInAnyOrder(new Event(0, "spooled", "eu", 1), new Event(0, "last", "eu", 1));
+  }
+
+  @Test
+  void batchesThatANodeHoldsTakeLittleMoreThanAQuarterOfTheBuffer() {
+    SpoolCounts counts = new SpoolCounts();
+    Outbox outbox = new Outbox(1 << 16, counts);
+    Spool idle = new Spool(SETTINGS, new SpoolFolder(spool, "api", 1 << 20), outbox, counts);
+    // It makes no file, so that nothing else holds batches back.
+    idle.close().join();
+    SimulatedHost host = new SimulatedHost();
+    host.node("a").saveMs = 600_000;
+    host.node("a").heldEveryMs = 100;
+    Sender sender = new Sender(SETTINGS, host, outbox, new SplittableRandom(1), idle);
+
+    for (int i = 0; i < 3000; i++) {
+      outbox.add(0, 0, "merchant-" + (i * 2654435761L), "eu", i, false);
+      if (i % 100 == 99) {
+        sender.sendNow();
+        host.run(100);
+      }
     }
-    assertThat(left).containsExactly(new Event(0, "spooled", "eu", 1));
+
+    assertThat(outbox.takenBelow()).isPositive().isLessThan(outbox.accepted());
+    assertThat(outbox.hasRoomToTake()).isFalse();
   }
 
   private static List<Event> events(long seed, int count) {

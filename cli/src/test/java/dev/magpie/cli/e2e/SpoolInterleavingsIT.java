@@ -201,6 +201,7 @@ class SpoolInterleavingsIT {
           () -> assertThat(node.saved()).containsAll(recorded.subList(EVENTS, recorded.size())));
       eventually(() -> assertThat(SpoolFiles.withEventsIn(spool)).isEmpty());
       for (ClientProcess worker : workers) {
+        eventually(() -> assertThat(worker.stats().pending() + worker.spooled()).isZero());
         Counts counts = worker.closeWithin(Eventually.LIMIT_MS);
         assertThat(counts).isEqualTo(Counts.onlySaved(counts.saved()));
         assertThat(worker.spooled()).isZero();

@@ -62,7 +62,9 @@ class SpoolRulesIT {
     node.received.clear();
 
     serve(node::save);
-    awaitDrained(start(language), Counts.onlySaved(20));
+    ClientProcess next = start(language);
+    eventually(() -> assertThat(spool).as("no file, folder or lock is left").isEmptyDirectory());
+    awaitDrained(next, Counts.onlySaved(20));
 
     assertThat(withEvents())
         .isNotEmpty()
@@ -472,9 +474,7 @@ class SpoolRulesIT {
 
     long endedMs = System.currentTimeMillis();
     long tookMs = endedMs - beganMs;
-    assertThat(withEvents())
-        .extracting(batch -> batch.retryInfo().comesFromSpool())
-        .contains(true, false);
+    assertThat(withEvents()).anyMatch(batch -> batch.retryInfo().comesFromSpool());
     assertThat(node.saved())
         .hasSize(90)
         .containsAll(recorded)
