@@ -5,12 +5,16 @@ import static dev.magpie.server.sim.FailoverScenariosTest.standby;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.crashPauseOrCutOff;
 import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.group.state.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,27 @@ class SnapshotScenariosTest {
     assertThat(followed).isBetween(1, entriesWithin(2500));
     runUntilIntoWindow(world, WINDOW_MS - 10);
     assertThat(standby.entriesRead.count(GROUP) - read).isEqualTo(followed);
+  }
+
+  @Test
+  void aStandbySaysHowMuchRoomItHasAndIsSentNoMore() {
+    Simulation world = cluster(4);
+    Host standby = standby(world, GROUP, 0);
+    List<Snapshot.Query> asked = new ArrayList<>();
+    standby.dropsRequests = request -> request instanceof Snapshot.Query query && !asked.add(query);
+    world.await("it asks", 2 * WINDOW_MS, () -> !asked.isEmpty());
+    assertThat(asked.get(0).roomBytes()).isBetween(1L, standby.heap.groups());
+    runUntilIntoWindow(world, WINDOW_MS - 2000);
+
+    Context context = requireNonNull(standby.core()).context();
+    CompletableFuture<Snapshot> roomy =
+        context.askOwner(GROUP, new Snapshot.Query(1, 1L << 30), 1000);
+    CompletableFuture<Snapshot> cramped =
+        context.askOwner(GROUP, new Snapshot.Query(1, 100L), 1000);
+    world.await("both are answered", 1000, () -> roomy.isDone() && cramped.isDone());
+
+    assertThat(roomy).isCompleted();
+    assertThat(cramped).isCompletedExceptionally();
   }
 
   @Test

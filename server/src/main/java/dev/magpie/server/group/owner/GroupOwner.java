@@ -239,9 +239,9 @@ final class GroupOwner {
   }
 
   /** One that is still replaying would answer too late. */
-  CompletableFuture<Snapshot> snapshot() {
+  CompletableFuture<Snapshot> snapshot(Snapshot.Query query) {
     return serving.isDone()
-        ? whenServing(group -> Snapshot.take(group.state, term, memory))
+        ? whenServing(group -> Snapshot.take(query, group.state, term, memory))
         : CompletableFuture.failedFuture(Refusal.unavailable("the log is being replayed"));
   }
 

@@ -119,7 +119,7 @@ public final class Groups {
         RefusalReports.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
     peers.serve(
         AnnouncedBatches.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
-    peers.serve(Snapshot.Query.class, query -> ask(query.group(), GroupOwner::snapshot));
+    peers.serve(Snapshot.Query.class, query -> ask(query.group(), owner -> owner.snapshot(query)));
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,

@@ -97,7 +97,10 @@ public final class Follower {
       lease.resize(partBytes);
       asked =
           context
-              .askOwner(Context.groupLog(group), new Snapshot.Query(group), Snapshot.TIMEOUT_MS)
+              .askOwner(
+                  Context.groupLog(group),
+                  new Snapshot.Query(group, lease.roomBytes()),
+                  Snapshot.TIMEOUT_MS)
               .thenCompose(this::beginWith)
               .handle(
                   (loaded, failure) -> {
@@ -135,8 +138,7 @@ public final class Follower {
   }
 
   private Replayer load(Snapshot snapshot) {
-    // A table may have room for four times its keys.
-    lease.resizeOrFail(5L * snapshot.bytes().length);
+    lease.resizeOrFail(Snapshot.LOAD_FACTOR * snapshot.bytes().length);
     GroupState state = new GroupState(context, group, context.firstWindow());
     Replayer replayer = snapshot.loadInto(state, published.getAsLong());
     reserve(state, 0);

@@ -195,6 +195,13 @@ public final class GroupMemory {
       return true;
     }
 
+    /** What it holds, and what nobody does. */
+    long roomBytes() {
+      synchronized (GroupMemory.this) {
+        return capacity - used + held;
+      }
+    }
+
     /** For a replay, which must be thrown away if this fails. */
     void resizeOrFail(long bytes) {
       if (!tryResize(bytes, true)) {

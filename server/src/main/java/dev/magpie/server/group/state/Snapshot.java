@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's {@link GroupState} at a durable index of its log, without the sealed windows. With the
@@ -34,11 +35,19 @@ import java.util.function.LongFunction;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Snapshot(DurableMark mark, byte[] bytes) {
-  /** Asks an owner for one. Since format 11. */
+  /**
+   * Asks an owner for one. Since format 11.
+   *
+   * @param roomBytes what the asking node has for loading it. A node of 0.6 does not say
+   */
   @Peers.Named("shard.snapshot-query")
-  public record Query(int group) implements Peers.BulkyRequest<Snapshot> {}
+  public record Query(int group, @Nullable Long roomBytes)
+      implements Peers.BulkyRequest<Snapshot> {}
 
   static final long TIMEOUT_MS = 2000;
+
+  /** Of its bytes, while it is loaded. A table may have room for four times its keys. */
+  static final long LOAD_FACTOR = 5;
 
   /** Less than a message may have. */
   private static final int MAX_BYTES = 30 << 20;
@@ -47,10 +56,12 @@ public record Snapshot(DurableMark mark, byte[] bytes) {
 
   /** Completes once all that the state has run ahead with is durable. Call on the term's loop. */
   public static CompletableFuture<Snapshot> take(
-      GroupState state, OwnerTerm term, GroupMemory memory) {
+      Query query, GroupState state, OwnerTerm term, GroupMemory memory) {
+    long room = Objects.requireNonNullElse(query.roomBytes, Long.MAX_VALUE);
     GroupMemory.Lease lease = memory.newLease();
     // The message has a copy.
-    IntPredicate fits = size -> size <= MAX_BYTES && lease.tryResize(2L * size);
+    IntPredicate fits =
+        size -> size <= MAX_BYTES && LOAD_FACTOR * size <= room && lease.tryResize(2L * size);
     long index = term.nextIndex();
     byte[] bytes = write(state, index, fits).orElse(null);
     if (bytes == null) {

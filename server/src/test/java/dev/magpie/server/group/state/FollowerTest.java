@@ -338,7 +338,8 @@ class FollowerTest {
     term.append(new byte[1], () -> {});
 
     CompletableFuture<Snapshot> sent =
-        Snapshot.take(owner, term, new GroupMemory(1 << 30, () -> 0, 0));
+        Snapshot.take(
+            new Snapshot.Query(0, null), owner, term, new GroupMemory(1 << 30, () -> 0, 0));
     assertThat(sent).isNotDone();
     log.durable.complete(null);
     assertThat(sent).isCompleted();
