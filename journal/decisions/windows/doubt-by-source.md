@@ -33,10 +33,11 @@ It is just what we wanted for the outside caller. But behind a gateway most merc
 `Blame` holds up to 32 names. Beyond that, the two that share the longest beginning give way to it. A list of the largest debtors, which seals had already, was not enough: a token with a hundred source names would overflow it, and all would be blamed.
 Tokens are tied to sources by prefixes, so such a flood collapses into the token's own prefix. A token that is not tied can use any name anyway.
 
-It also counts what it accounts for. A part from 0.6.0, a restore's mark, full disks or senders that nobody knows leave the count short, or add the empty prefix. The doubt is then everyone's.
+It also counts what it accounts for. A part from 0.6.0, a restore's mark, full disks or senders that nobody knows leave the count short, or add the empty prefix. The doubt is then everyone's. So it is [for a minute after any fault](../../bugs/0.7/windows/source-cleared-of-an-outage.md), which the first form overlooked.
 
 A range keeps one set for all its marks, and clears an answer of all or none. A set for each window would be more exact only for answers that are unproven anyway. It travels as the last section of `Doubts`, which parts, snapshots and summaries already carry.
 
 ## What it does not do
 
 Late events of other sources still widen an answer's bounds, by their number. An answer without a condition on `source` is as before.
+If a Collector samples all sources, one of which no span survives in a range is cleared, as a whole range without a surviving span always was.

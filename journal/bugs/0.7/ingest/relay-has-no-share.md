@@ -16,4 +16,4 @@ A small node has 1.2 MB less to lend, and relays about two full messages at once
 
 ## Test
 
-`BadLinkScenariosTest.aRelayHoldsNoMoreThanItsShareOfTheHeap`.
+`OwnerRoutesTest`. A first test in the simulation passed without the fix too, and was replaced.

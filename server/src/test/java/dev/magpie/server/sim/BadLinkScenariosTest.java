@@ -13,7 +13,6 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -149,32 +148,5 @@ class BadLinkScenariosTest {
         .ingest()
         .save(batch)
         .handle((receipt, failure) -> failure == null ? SAVED : ((Refusal) failure).status());
-  }
-
-  @Test
-  void aRelayHoldsNoMoreThanItsShareOfTheHeap() {
-    cut(node, owner, HOUR_MS);
-    assertThat(answerToSecondTry(batchOf(10, "eu"))).isEqualTo(SAVED);
-    List<List<String>> passedOn =
-        world.hosts.stream()
-            .filter(host -> !host.equals(node))
-            .map(BadLinkScenariosTest::requestsOf)
-            .toList();
-    List<CompletableFuture<Integer>> answers = new ArrayList<>();
-    owner.paused.lastFor(100);
-
-    for (int i = 0; i < 30; i++) {
-      BatchId id = new BatchId(SOURCE, "session", sequence++);
-      Event event = new Event(world.scheduler.timeOfDayMs(), "m".repeat(128), "eu", 1);
-      answers.add(
-          send(Batch.of(id, world.model.send(id, Collections.nCopies(8000, event)).events())));
-    }
-    world.scheduler.runFor(90);
-
-    assertThat(passedOn.stream().flatMap(List::stream).filter("Forward"::equals).count())
-        .isBetween(1L, 1 + node.heap.relayed() / (8000 * 128));
-    world.scheduler.runFor(2 * FRESH_MS);
-    assertThat(answers)
-        .allSatisfy(answer -> assertThat(answer.getNow(0)).isIn(SAVED, Refusal.OVERLOADED));
   }
 }

@@ -417,6 +417,29 @@ class CutShortScenariosTest {
     assertNoneIsCutShort(2 * WINDOW_MS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFaultMarksTheAnswersAboutASourceThatNobodyHasHeardOf(boolean allCrash) {
+    addSenders(40, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    long first = layout.windowOf(world.scheduler.timeOfDayMs());
+    for (Host host : allCrash ? world.hosts : world.hosts.subList(0, 1)) {
+      host.crash();
+      world.scheduler.after(12_000, () -> world.start(host));
+    }
+    assertThat(results(5 * WINDOW_MS)).isNotEmpty().allMatch(WindowResult::cutShort);
+
+    Core core = requireNonNull(world.hosts.get(0).core());
+    Map<String, Set<String>> where = Map.of(Conditions.SOURCE, Set.of("refunds"));
+    for (long window = first; window < first + 4; window++) {
+      CompletableFuture<RangeFacts.Stepped> facts =
+          core.rollups().facts(window, window, Step.WHOLE, "", where);
+      world.await("it is answered", 5000, facts::isDone);
+      assertThat(facts.join().whole().cutShort()).as("window %d", window - first).isNotEmpty();
+    }
+  }
+
   private void stateFalseBacklog(String source) {
     Source liar = new Source(world, source, "s", 0);
     liar.sendWatermarks(0);

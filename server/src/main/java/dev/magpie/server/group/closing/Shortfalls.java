@@ -152,7 +152,11 @@ public final class Shortfalls {
   private void noteFaults() {
     long faultMs = Math.max(refusedMs, Math.max(interruptions.lastNoticedMs(), rollCall.faultMs()));
     roster.noteFault(faultMs);
-    roster.doubtAfterFault(faultMs < layout.endOf(context.firstWindow()) + FOUNDING_MS);
+    roster.doubtAfterFault(faultMs < foundedMs());
+  }
+
+  private long foundedMs() {
+    return layout.endOf(context.firstWindow()) + FOUNDING_MS;
   }
 
   /** For the open windows below this one. Each group adds its own part of a source's events. */
@@ -161,7 +165,8 @@ public final class Shortfalls {
     List<Laggard> laggards = state.senders().laggardsAt(below - 1);
     noteFaults();
     roster.doubtBacklogs(context.graceMs());
-    if (unansweredWindow >= oldestOpen || mayStillBeDelayed(oldestOpen)) {
+    boolean isDelayed = unansweredWindow >= oldestOpen || mayStillBeDelayed(oldestOpen);
+    if (isDelayed) {
       roster.doubtUntil(layout.startOf(below));
     }
     waitingSinceMs = NOT_WAITING;
@@ -203,6 +208,10 @@ public final class Shortfalls {
       if (window + 1 < end) {
         added.put(window + 1, totals.negated());
       }
+    }
+    if (!debtors.isEmpty() && (isDelayed || roster.isWithinReachOfFault(oldestOpen, foundedMs()))) {
+      // What held up the senders that are known may have held up others.
+      debtors.add(SenderRoster.OTHERS);
     }
     sources.keySet().removeIf(name -> name.isEmpty() || !state.speaksFor(name));
     sources.values().forEach(one -> added.merge(one.from(), new Totals(1, 0, 0), Totals::plus));

@@ -195,6 +195,20 @@ public final class SenderRoster {
     }
   }
 
+  /**
+   * Whether senders may still be backing off from a fault of the cluster in this window.
+   *
+   * @param foundedMs a fault before it may be the cluster's own start, and counts only if it has
+   *     put a sender in doubt
+   */
+  public boolean isWithinReachOfFault(long window, long foundedMs) {
+    long startMs = layout.startOf(window);
+    return (faultMs >= foundedMs && startMs < faultMs + BACK_OFF_MS)
+        || (startMs < faultMs + CHRONIC_MS + BACK_OFF_MS
+            && entries.values().stream()
+                .anyMatch(one -> !one.watermarks && one.doubtedUntilMs > startMs));
+  }
+
   /** For a wait too short to make anyone back off. */
   public void doubtUntil(long untilMs) {
     entries.values().forEach(one -> one.doubtedUntilMs = Math.max(one.doubtedUntilMs, untilMs));
