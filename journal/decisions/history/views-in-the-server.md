@@ -1,6 +1,6 @@
 # Views in the server: asked for after the result, and never logged
 
-Status: in force. The publisher's question names the views, an owner's recorder is only a cache, and nothing happens before the first label.
+Status: in force, but for the one fold, its patience and its budget, which [two lanes](views-without-gaps.md) have replaced. The publisher's question names the views, an owner's recorder is only a cache, and nothing happens before the first label.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Views: one summary for labels, amounts and objectives
 
-Status: in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. [Another entry](../history/views-in-the-server.md) says how the server uses it.
+Status: in force, but for counting by combination, which [a bounded recorder](../history/views-without-gaps.md#the-recorder) has replaced. Bound tables, rows and units as the counter table does. [Another entry](../history/views-in-the-server.md) says how the server uses it.
 
 ## The problem
 

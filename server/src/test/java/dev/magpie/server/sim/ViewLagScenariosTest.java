@@ -3,6 +3,7 @@ package dev.magpie.server.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Amount;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Labels;
 import dev.magpie.server.Context;
@@ -10,7 +11,11 @@ import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.api.metrics.SloCounters;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.history.rollup.ViewLane;
+import dev.magpie.server.history.views.Views;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.result.publish.LargeSummaries;
+import dev.magpie.summary.latency.CountBounds;
+import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
@@ -170,6 +175,55 @@ class ViewLagScenariosTest {
     Scenario.assertCompleteFor(world, 10_000, Scenario.PROMPT_MS);
 
     judge.demandAll();
+  }
+
+  @Test
+  void aSmallerNodeReadsANarrowViewExactlyBesideWideOnes() {
+    Seeds.silenceNodes();
+    Plan all = Plan.keepingEvents(3, 10_000);
+    Plan plan = new Plan(3, 2, all.settings(), all.resultsRetentionMs());
+    Simulation world = new Simulation(new Scheduler(1, line -> {}), plan);
+    Host smaller = world.hosts.get(2);
+    smaller.heap = new HeapShares(300 << 20);
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    ViewJudge judge = new ViewJudge(world);
+    judge.define(ViewJudge.viewBy("region"));
+    for (String other : List.of("a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l")) {
+      judge.define(ViewJudge.viewBy("request_id", "copy", other));
+    }
+    world.scheduler.runFor(21_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = world.scheduler.timeOfDayMs();
+    long window = plan.layout().windowOf(nowMs);
+    Source source = new Source(world, "long", "t", 0);
+    world.sources.add(source);
+    source.backOffFor(60_000);
+    for (int batch = 0; batch < 2; batch++) {
+      long unit = batch;
+      source.send(IntStream.range(0, 1000).mapToObj(id -> large(id, unit, nowMs)).toList());
+      world.scheduler.runFor(300);
+    }
+    world.scheduler.runFor(15_000);
+
+    View narrow = View.of(Selection.of("region"));
+    List<ViewSummaries> read = new ArrayList<>();
+    List<View> wide = judge.asked(View::isDeclared).stream().map(ViewJudge.Asked::view).toList();
+    publisher(world).views().summaryOf(window, window, wide).thenAccept(read::add);
+    world.await("the publisher answers", 5000, () -> read.size() == 1);
+    assertThat(read.get(0).heapBytes()).isGreaterThan(LargeSummaries.maxBytes(smaller.heap));
+    Views views = Objects.requireNonNull(smaller.core()).views();
+    views.summaryOf(window, window, List.of(narrow)).thenAccept(read::add);
+    world.await("the smaller node answers", 5000, () -> read.size() == 2);
+    assertThat(read.get(1).breakdown(narrow, narrow.selection(), window, window).events())
+        .isEqualTo(new CountBounds(2000, 2000));
+  }
+
+  private static Event large(int id, long unit, long timeMs) {
+    String text = id + "-".repeat(120);
+    return new Event(timeMs, "m1", "eu", 1000)
+        .describedBy(
+            Labels.of(Map.of("request_id", text, "copy", text)),
+            new Amount(1, unit + "u".repeat(60)));
   }
 
   static Event withId(int id, long timeMs) {

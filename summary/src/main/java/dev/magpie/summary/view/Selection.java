@@ -64,7 +64,7 @@ public record Selection(List<String> by, Map<String, Set<String>> where) {
   }
 
   /** The keys of both kinds. */
-  Set<String> keys() {
+  public Set<String> keys() {
     Set<String> keys = new TreeSet<>(by);
     keys.addAll(where.keySet());
     return keys;

@@ -146,6 +146,13 @@ final class Tally {
     }
   }
 
+  /** Makes a root that of one table's events. The floor still bounds a table that it lacks. */
+  void keepOnly(Key name) {
+    Tally table = children.get(name);
+    counted = table == null ? dropped() : dropped().plus(table.counted);
+    children = table == null ? Map.of() : new HashMap<>(Map.of(name, table));
+  }
+
   /** Cuts a root to half as many rows again and again, until it takes at most so many bytes. */
   void fit(int rows, long roomBytes) {
     for (int limit = rows; limit > 0 && heapBytes() > roomBytes && !mayBeObjective(); limit /= 2) {

@@ -138,6 +138,16 @@ public final class ViewSummaries {
   }
 
   /**
+   * The built-in view then answers only about this label, and its merges need no room for others.
+   */
+  public ViewSummaries onlyLabel(String key) {
+    return new ViewSummaries(
+        views.stream()
+            .map(view -> view.id() == View.LABELS.id() ? view.onlyTable(new Key(key)) : view)
+            .toList());
+  }
+
+  /**
    * Its largest views drop their lightest rows, as far as that is needed to stay within so many
    * bytes. No view loses a window, and no objective a row, so it may still be larger.
    */

@@ -58,6 +58,12 @@ record ViewSummary(long id, int rows, int width, Coverage coverage, byte[] talli
     return encode(first.id, first.rows, first.width, coverage, sum);
   }
 
+  ViewSummary onlyTable(Key name) {
+    Tally root = root(rows, width);
+    root.keepOnly(name);
+    return encode(id, rows, width, coverage, root);
+  }
+
   /** With fewer rows and wider bounds, and a quarter less bytes. Empty if that cannot be had. */
   Optional<ViewSummary> shrunk() {
     Tally root = root(rows, width);

@@ -229,6 +229,25 @@ class ViewLimitsTest {
     }
   }
 
+  @Test
+  void oneLabelOfManyStaysExactInAMergeWithRoomOnlyForIt() {
+    List<Request> events =
+        many(
+            12_000,
+            i -> Request.of(Map.of("a", "v" + i % 999, "b", "v" + i % 998, "c", "v" + i % 997), i));
+    List<ViewSummaries> windows = new ArrayList<>();
+    for (int window = 0; window < 2; window++) {
+      ViewRecorder recorder = new ViewRecorder(List.of(View.LABELS));
+      recorder.add(Columns.of(events.subList(6000 * window, 6000 * (window + 1))));
+      windows.add(recorder.summarize(window, ShardSet.of(0), 1).onlyLabel("b"));
+    }
+    Selection byB = Selection.of("b");
+    Breakdown answer =
+        ViewSummaries.merge(windows, 3 << 19).breakdown(View.LABELS, byB, 0, 1, ExactCount.QS);
+
+    ExactCount.check(answer, View.LABELS, byB, events, true);
+  }
+
   /** A fifth are of one merchant, a fifth of 700, and the rest of 30,000. */
   private static Request amongManyMerchants(int i) {
     int merchant = i % 5 == 0 ? 0 : i % 5 == 1 ? i % 700 : i * 7919 % 30_011;

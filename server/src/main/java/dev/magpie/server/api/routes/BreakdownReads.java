@@ -198,12 +198,33 @@ final class BreakdownReads {
         return completedFuture(Optional.empty());
       }
 
-      CompletableFuture<RangeFacts.Stepped> facts = facts(Step.WHOLE, asked);
-      return facts
+      return facts(Step.WHOLE, asked).thenCompose(facts -> bestAmong(sources, asked, facts, room));
+    }
+
+    /** If the built-in view lacks nothing, no declared view can do better, or hold it up. */
+    private CompletableFuture<Optional<Viewed>> bestAmong(
+        List<Source> sources, Selection asked, RangeFacts.Stepped facts, AnswerRoom room) {
+      Function<List<Source>, CompletableFuture<Optional<Viewed>>> among =
+          some ->
+              summaryOf(facts.points(), some.stream().map(Source::view).toList(), asked)
+                  .thenApplyAsync(kept -> bestOf(some, asked, facts.whole(), kept, room), workers);
+      boolean mayLackRegions =
+          wantsRegions
+              && sources.stream()
+                  .anyMatch(one -> one.view().selection().by().contains(Selection.REGION));
+      if (sources.size() == 1 || !sources.contains(Source.BUILT_IN) || mayLackRegions) {
+        return among.apply(sources);
+      }
+      return among
+          .apply(List.of(Source.BUILT_IN))
           .thenCompose(
-              found -> summaryOf(found.points(), sources.stream().map(Source::view).toList()))
-          .thenCombineAsync(
-              facts, (kept, found) -> bestOf(sources, asked, found.whole(), kept, room), workers);
+              first ->
+                  first
+                          .filter(it -> it.width() == 0)
+                          .filter(it -> it.range().missing().equals(facts.whole().missing()))
+                          .isPresent()
+                      ? completedFuture(first)
+                      : among.apply(sources));
     }
 
     /** The named view's own conditions, but for the keys that the question narrows. */
@@ -256,12 +277,13 @@ final class BreakdownReads {
     }
 
     /** Only of these windows. One that is published meanwhile is already listed as missing. */
-    private CompletableFuture<ViewSummaries> summaryOf(List<RangeFacts> points, List<View> views) {
+    private CompletableFuture<ViewSummaries> summaryOf(
+        List<RangeFacts> points, List<View> views, Selection asked) {
       return points.isEmpty()
           ? completedFuture(ViewSummaries.NONE)
           : backend
               .views()
-              .summaryOf(points.get(0).from(), points.get(points.size() - 1).to(), views);
+              .summaryOf(points.get(0).from(), points.get(points.size() - 1).to(), views, asked);
     }
 
     /** It has regions only if it has them exactly, in every point. */
@@ -277,7 +299,7 @@ final class BreakdownReads {
     }
 
     private CompletableFuture<ViewedPoint> pointOf(Viewed best, RangeFacts point, AnswerRoom room) {
-      return summaryOf(List.of(point), List.of(best.source().view()))
+      return summaryOf(List.of(point), List.of(best.source().view()), best.asked())
           .thenApplyAsync(
               kept -> {
                 ViewAnswers.makeRoom(room, kept, best.source().view(), latencies);

@@ -159,6 +159,11 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     return Math.max(6 << 20, Math.min(40 << 20, percent(2)));
   }
 
+  /** For the merge of stored views. From a heap of 512 MB on, all that is exact there stays so. */
+  public long roomForStoredViews() {
+    return Math.max(roomForViews(), Math.min(40 << 20, percent(8)));
+  }
+
   /** How many groups each lane of views may replay at once. */
   public int viewReplays() {
     return (int) Math.max(1, percent(8) / (2 * roomForViews()));

@@ -35,6 +35,7 @@ public final class ViewArchive {
   private final BiFunction<Long, Long, WindowRuns> spans;
   private final Throttle promptReaders;
   private final Throttle declaredReaders;
+  private final Throttle largeReads;
   private volatile Executor declaredThreads;
 
   ViewArchive(
@@ -51,6 +52,7 @@ public final class ViewArchive {
     this.progress = new ViewProgress(context, archive.loop());
     this.declaredThreads = archive.loop();
     this.promptReaders = new Throttle(2, Rollups.MAX_WAITING, Rollups.BUSY, archive.loop());
+    this.largeReads = new Throttle(1, Rollups.MAX_WAITING, Rollups.BUSY, archive.loop());
     this.declaredReaders = new Throttle(2, Rollups.MAX_WAITING, Rollups.BUSY, archive.loop());
   }
 
@@ -62,9 +64,10 @@ public final class ViewArchive {
   /**
    * These views of those of the windows {@code from} to {@code to} that a rollup has too. It waits
    * a moment for windows that this node knows to be published, and then leaves out the {@linkplain
-   * ViewSummaries#unfoldedFrom unfolded} ones.
+   * ViewSummaries#unfoldedFrom unfolded} ones. See {@link WantedViews} for the label.
    */
-  public CompletableFuture<ViewSummaries> summaryOf(long from, long to, List<View> views) {
+  public CompletableFuture<ViewSummaries> summaryOf(
+      long from, long to, List<View> views, @Nullable String label) {
     ViewLane lane = ViewLane.of(views);
     return past.lookFor(from)
         .thenApply(first -> spans.apply(from, to))
@@ -74,7 +77,7 @@ public final class ViewArchive {
                     .soFar(lane, span.keptEnd())
                     .thenCompose(
                         stored ->
-                            fold(span, stored, lane, views)
+                            fold(span, stored, lane, new WantedViews(views, label))
                                 .thenApply(
                                     found -> found.awaiting(unfolded(views, stored, span)))));
   }
@@ -101,7 +104,7 @@ public final class ViewArchive {
     WindowRuns span = spans.apply(answer.from(), answer.to());
     return progress
         .await(ViewLane.DECLARED, span.keptEnd())
-        .thenCompose(stored -> fold(span, stored, ViewLane.DECLARED, null))
+        .thenCompose(stored -> fold(span, stored, ViewLane.DECLARED, WantedViews.ALL))
         .thenApply(
             views ->
                 new StoredSummary(
@@ -111,9 +114,9 @@ public final class ViewArchive {
                     SummaryWithViews.join(summary, views, answer.from(), answer.to())));
   }
 
-  /** Of this lane and the one before it. Without a list it takes all views. */
+  /** Of this lane and the one before it. */
   private CompletableFuture<ViewSummaries> fold(
-      WindowRuns span, Stored stored, ViewLane lane, @Nullable List<View> wanted) {
+      WindowRuns span, Stored stored, ViewLane lane, WantedViews wanted) {
     Shelved declared = lane == ViewLane.DECLARED ? stored.declared() : null;
     List<FixedRange> later = declared == null ? List.of() : partsOf(span, declared);
     return (lane == ViewLane.PROMPT ? promptReaders : declaredReaders)
@@ -129,7 +132,7 @@ public final class ViewArchive {
   }
 
   private CompletableFuture<ViewSummaries> foldPrompt(
-      WindowRuns span, Shelved stored, @Nullable List<View> wanted) {
+      WindowRuns span, Shelved stored, WantedViews wanted) {
     ViewLogs logs = logsOf(ViewLane.PROMPT, stored, wanted);
     List<ViewSummaries> unlabelled = new ArrayList<>();
     List<FixedRange> parts = new ArrayList<>();
@@ -140,7 +143,7 @@ public final class ViewArchive {
           RestoredRange.cut(run.keptFrom(), restoredEnd, at -> past.endOfPart(at, restoredEnd)));
       long end = Math.min(stored.from(), run.keptEnd());
       if (ownFrom < end) {
-        unlabelled.add(logs.pick(ViewSummaries.unlabelled(ownFrom, end - 1)));
+        unlabelled.add(wanted.pick(ViewSummaries.unlabelled(ownFrom, end - 1)));
       }
     }
     parts.addAll(partsOf(span, stored));
@@ -164,8 +167,8 @@ public final class ViewArchive {
     return parts;
   }
 
-  ViewLogs logsOf(ViewLane lane, Shelved stored, @Nullable List<View> wanted) {
+  ViewLogs logsOf(ViewLane lane, Shelved stored, WantedViews wanted) {
     Executor threads = lane == ViewLane.DECLARED ? declaredThreads : archive.loop();
-    return new ViewLogs(context, archive, past, lane, threads, stored, wanted);
+    return new ViewLogs(context, archive, past, lane, threads, stored, wanted, largeReads);
   }
 }

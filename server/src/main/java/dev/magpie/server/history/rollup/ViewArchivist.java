@@ -196,7 +196,7 @@ public final class ViewArchivist {
                 wanted.isEmpty()
                     ? completedFuture(wanted)
                     : views
-                        .logsOf(ViewLane.PROMPT, first, wanted)
+                        .logsOf(ViewLane.PROMPT, first, new WantedViews(wanted, null))
                         .fold(List.of(), List.of(new Block(window - first.from(), 0)))
                         .thenApply(there -> wanted.stream().filter(there::lacksWholly).toList()))
         .thenCompose(

@@ -95,7 +95,7 @@ final class ViewLaneWriter {
     CompletableFuture<ViewSummaries> made =
         isWindow
             ? fold.apply(last)
-            : views.logsOf(lane, now, null).fold(List.of(), range.children());
+            : views.logsOf(lane, now, WantedViews.ALL).fold(List.of(), range.children());
     writing.writer.await(
         made.thenApply(all -> Map.entry(all, bytesOf(all, isWindow))),
         entry ->

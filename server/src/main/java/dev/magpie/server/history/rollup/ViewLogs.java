@@ -10,22 +10,21 @@ import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.contracts.runtime.Throttle;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.rollup.ViewProgress.Shelved;
 import dev.magpie.server.result.publish.LargeSummaries;
-import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and merges the ranges that one lane has stored.
  *
  * @param stored that lane's
- * @param wanted the views to pick from each stored summary, or null for all
+ * @param largeReads takes the entries that only a larger node could have stored, one at a time
  */
 record ViewLogs(
     Context context,
@@ -34,26 +33,15 @@ record ViewLogs(
     ViewLane lane,
     Executor threads,
     Shelved stored,
-    @Nullable List<View> wanted) {
-  /** In the sum, and in the part that is being added. */
-  private static final long OBJECTIVE_ROW_BYTES = 1200;
-
-  ViewSummaries pick(ViewSummaries all) {
-    return wanted == null ? all : all.only(wanted);
-  }
-
-  /** Views are decoded one at a time. */
-  private long decodedBytes() {
-    return wanted != null && wanted.stream().allMatch(View::isObjective)
-        ? OBJECTIVE_ROW_BYTES * wanted.stream().mapToInt(View::rows).max().orElse(0)
-        : 2 * context.heap().roomForViews();
-  }
+    WantedViews wanted,
+    Throttle largeReads) {
 
   /** Merges these ranges with the summaries that are given. */
   CompletableFuture<ViewSummaries> fold(
       List<ViewSummaries> given, List<? extends FixedRange> ranges) {
     List<ViewSummaries> parts = new ArrayList<>(given);
-    long mostBytes = context.heap().rangeFold() / 2 + decodedBytes();
+    long mostBytes =
+        context.heap().rangeFold() / 2 + wanted.decodedBytes(context.heap().roomForStoredViews());
     return archive.borrowing(
         mostBytes + LogStore.MAX_ENTRY_BYTES,
         loan -> addAll(ranges, parts, loan).thenApplyAsync(all -> merge(parts), threads));
@@ -72,7 +60,7 @@ record ViewLogs(
                     List<LoggedRange> children = new ArrayList<>();
                     for (int i = 0; i < batch.size(); i++) {
                       if (found.get(i).length > 0) {
-                        add(pick(ViewSummaries.fromBytes(found.get(i))), parts);
+                        add(wanted.pick(ViewSummaries.fromBytes(found.get(i))), parts);
                       } else if (batch.get(i) instanceof LoggedRange range
                           && ViewShelf.of(range) != ViewShelf.WINDOWS) {
                         children.addAll(range.children());
@@ -95,7 +83,7 @@ record ViewLogs(
   }
 
   private ViewSummaries merge(List<ViewSummaries> parts) {
-    return ViewSummaries.merge(parts, context.heap().roomForViews());
+    return ViewSummaries.merge(parts, context.heap().roomForStoredViews());
   }
 
   /** No bytes stand for a range that must be read from its children. */
@@ -112,9 +100,36 @@ record ViewLogs(
         archive.loop(),
         () ->
             LostEntries.orIfLost(
-                    LargeSummaries.read(context, log, range.index()),
+                    readEntry(log, range.index()),
                     lost -> completedFuture(RangeLogWriter.NOT_STORED))
                 .exceptionallyCompose(failure -> ifTrimmed(log, range, failure)));
+  }
+
+  /** Wide views must not keep a smaller node from the others in their entry. */
+  private CompletableFuture<byte[]> readEntry(String log, long index) {
+    return context
+        .logs()
+        .read(log, index, index + 1)
+        .thenCompose(
+            entries -> {
+              byte[] entry = entries.get(0);
+              long bytes = LargeSummaries.sizeOf(entry);
+              // A node that takes all of such an entry needs several copies of it.
+              boolean mayPick =
+                  wanted.views() != null || 2 * bytes <= context.heap().roomForStoredViews();
+              return bytes <= LargeSummaries.maxBytes(context.heap()) || !mayPick
+                  ? LargeSummaries.resolve(context, log, entry)
+                  : largeReads.run(() -> pickFromLarge(log, entry, bytes));
+            });
+  }
+
+  private CompletableFuture<byte[]> pickFromLarge(String log, byte[] pointer, long bytes) {
+    return archive.borrowing(
+        2 * bytes,
+        loan ->
+            loan.guard(LargeSummaries.resolveAnySize(context, log, pointer))
+                .thenApplyAsync(
+                    all -> wanted.pick(ViewSummaries.fromBytes(all)).toBytes(), threads));
   }
 
   private CompletableFuture<byte[]> ifTrimmed(String log, LoggedRange range, Throwable failure) {

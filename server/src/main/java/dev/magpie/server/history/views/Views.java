@@ -1,5 +1,6 @@
 package dev.magpie.server.history.views;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.Context;
@@ -15,6 +16,7 @@ import dev.magpie.server.history.rollup.ViewLane;
 import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.server.result.baseline.LabelBaseline;
 import dev.magpie.server.result.publish.ResultFeed;
+import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
 import dev.magpie.summary.view.WindowRows;
@@ -87,7 +89,14 @@ public final class Views {
 
   /** See {@link ViewArchive#summaryOf}. */
   public CompletableFuture<ViewSummaries> summaryOf(long from, long to, List<View> views) {
-    return archive.summaryOf(from, to, views);
+    return archive.summaryOf(from, to, views, null);
+  }
+
+  /** The same for one question, which all of the views fit. */
+  public CompletableFuture<ViewSummaries> summaryOf(
+      long from, long to, List<View> views, Selection question) {
+    String label = views.contains(View.LABELS) ? Iterables.getOnlyElement(question.keys()) : null;
+    return archive.summaryOf(from, to, views, label);
   }
 
   /** See {@link ViewArchivist#lagMs}. Only the publisher knows it. */

@@ -110,14 +110,33 @@ public final class LargeSummaries {
     if (!isPointer(entry)) {
       return completedFuture(entry);
     }
-    ByteSource pointer = new ByteSource(entry);
-    pointer.skip(1);
-    long first = pointer.unsigned();
-    long bytes = pointer.unsigned();
-    return bytes > maxBytes(context.heap())
+    return sizeOf(entry) > maxBytes(context.heap())
         ? failedFuture(beyondHeap())
-        : new Chunks.Reader(context.logs(), Context.chunksLogOf(log), Long.BYTES)
-            .read(first, (int) bytes);
+        : resolveAnySize(context, log, entry);
+  }
+
+  /** For a reader that has made room for the summary behind this pointer. */
+  public static CompletableFuture<byte[]> resolveAnySize(
+      Context context, String log, byte[] entry) {
+    long first = afterMark(entry).unsigned();
+    return new Chunks.Reader(context.logs(), Context.chunksLogOf(log), Long.BYTES)
+        .read(first, (int) sizeOf(entry));
+  }
+
+  /** Of the summary in this entry, or behind it. */
+  public static long sizeOf(byte[] entry) {
+    if (!isPointer(entry)) {
+      return entry.length;
+    }
+    ByteSource pointer = afterMark(entry);
+    pointer.unsigned();
+    return pointer.unsigned();
+  }
+
+  private static ByteSource afterMark(byte[] pointer) {
+    ByteSource in = new ByteSource(pointer);
+    in.skip(1);
+    return in;
   }
 
   public static boolean isPointer(byte[] entry) {
