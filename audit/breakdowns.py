@@ -166,12 +166,16 @@ def objectives(record: Record) -> Iterator[Case]:
         slo, path, where = answer["slo"], question["path"], question["where"]
         events = counted(record, answer, where)
         bad, good, proven = verdict_of(events, slo)
-        redated = sum(saved.window != saved.event.time_ms // record["window_ms"] for window in included(answer) for saved in by_window(record)[window])
+        # Late events that stay within the range must cancel. Early ones are known only by the span of their times.
+        redated = sum(not answer["from"] <= saved.event.time_ms // record["window_ms"] <= window for window in included(answer) for saved in by_window(record)[window])
         true = sum(event.latency_us > slo["under_us"] for event in events), sum(event.failed for event in events)
         said = answer["slow_events"], answer["failed_events"]
         tight = all(holds(answer[field], count) and answer[field]["lower"] >= count - redated for field, count in (("events", len(events)), ("bad_events", bad)))
         yield unless(said == true and tight, "wrong counts", path, answer, len(events), bad, true)
         yield unless(answer["good"]["lower"] - 1e-9 <= good <= answer["good"]["upper"] + 1e-9, "wrong share", path, answer["good"], float(good))
+        for run in answer.get("late_hidden_in", ()):
+            around = [results_of(record)[w] for w in range(run["from"], run["to"] + 1) if w in results_of(record)]
+            yield unless(not question["last_word"] and any(result["missing_shards"] for result in around), "hidden for no reason", path, run)
         verdicts = {"unproven"}
         if whole := not (answer["missing"] or answer["cut_short"] or answer.get("late_hidden_in")):
             verdicts = {proven} if answer["events"]["lower"] == answer["events"]["upper"] else {proven, "unproven"}

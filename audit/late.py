@@ -161,5 +161,5 @@ def late_refusals(record: Record) -> Iterator[Case]:
                 _, most = horizons(record, read, last)
                 whose = read["asked"][3] if read["kind"] == "merchant" and not has_unnamed(record, first, most) else None
                 own = read["kind"] == "merchant" and late_in(record, {"from": first, "to": last}, most, whose)
-                yield unless(own or may_hide_late_events(record, last, most) or any(is_short(record, w, most) for w in windows) or was_troubled(record, read),
+                yield unless(own or may_hide_late_events(record, read, last, most) or any(is_short(record, w, most) for w in windows) or was_troubled(record, read),
                              "refused, though nothing is short", read["url"], read["kind"], read["asked"], read["began"], read["body"][:200])

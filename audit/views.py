@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from judges import (all_cases, derived, judge, known_at, percentile_cases, percentiles_of, published, Record,
                     total_cases, Truth, unless)
 
+EXAMINED_WITHIN_S = 60  # A partial window that is published late is read later, too.
 RANGES = ("rollup", "series", "merchant")
 LATE_FIELDS = rb'"late_events": ?\d+|"late_events_exact": ?\w+|"cut_short": ?(?:\[[^]]*\]|\w+)'
 SHARED = ("events", "redated_events", "top_merchants", "unlisted_upper", "regions")
@@ -176,9 +177,11 @@ def history(record):
                          "count out of bounds", read["asked"], true, part)
 
 
-def may_hide_late_events(record, last, now):
-    """Whether a window after this one lacks shards or a summary, as far as a node may have known."""
-    return any(result["missing_shards"] or may_lack_a_summary(record, w) for w, result in results_of(record).items() if last < w <= now)
+def may_hide_late_events(record, read, last, now):
+    """Whether a later window lacks a summary, or one lacks shards and is so recent that they may not have been read yet."""
+    later = {w: result for w, result in results_of(record).items() if last < w <= now}
+    recent = int((read["began"] - EXAMINED_WITHIN_S) * 1000) // record["window_ms"]
+    return any((result["missing_shards"] and w >= recent) or may_lack_a_summary(record, w) for w, result in later.items())
 
 
 @judge
@@ -196,7 +199,7 @@ def complete_only(record):
             lacking = last > known or any(may_lack_a_summary(record, w) for w in range(first, last + 1))
             # Late events may have cut it short. `late-refusals` judges whether they have.
             lacking = lacking or any(result.get("redated_events") for w, result in results_of(record).items() if first < w <= now)
-            lacking = lacking or may_hide_late_events(record, last, now)
+            lacking = lacking or may_hide_late_events(record, read, last, now)
             yield unless(not whole.issuperset(range(first, last + 1)) or (read["kind"] in RANGES and lacking),
                          "refused, though complete", *about)
 

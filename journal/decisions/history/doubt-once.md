@@ -29,7 +29,7 @@ Summaries know some events only by number and span: early ones, and those over a
 | How does an answer say that later windows may hide events? | A field of its own, `late_hidden_in`. | Listing the range under `cut_short`. Old programs would heed it, but one partial window would mark all of history, and the list would no longer say which windows were short. |
 | Does a window with over 1% late leave a verdict open? | Only if its late events could turn it. | Always, as in 0.6.0. See the figures. |
 | How far back does a gap reach? | A lost window, a day. A partial one, any time, [until it is read](examining-partial-windows.md). | Any time for both. Every restore has a gap or a mark, so no verdict would survive a move. A lost event is no more known than one that has not arrived. |
-| Do gaps before a range hide its early events? | No. A request that was saved before the range began did not happen in it. Those that are recorded do widen the bounds. | Yes. One partial window, or the end of the history, would leave all later ranges unproven. |
+| Do gaps before a range hide its early events? | A recent partial window does, until it is read. The first choice was no, and [gave a false verdict](../../bugs/0.7/answers/early-events-in-partial-window.md). | Every gap. One lost window, or the end of the history, would leave all later ranges unproven. |
 | Do rollups, series and queries widen their counts? | No. They count by window, equal the results, and take their marks from the same facts. | |
 | Do the counters of `/metrics` have bounds? | No. They count events as they are published, and give no verdict. | A second set of counters, which no alert would read. |
 

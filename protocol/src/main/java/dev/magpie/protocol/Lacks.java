@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /**
  * All that keeps an answer from being whole, and so makes {@code complete_only} refuse it.
  *
- * @param lateHiddenIn later windows that may hold late events of the range, which are not counted
- *     by their own window
+ * @param lateHiddenIn other windows that may hold late or early events of the range, which are not
+ *     counted by their own window
  */
 public record Lacks(
     List<Rollup.Missing> missing,
@@ -26,8 +26,7 @@ public record Lacks(
     return Stream.of(
             missing.stream().map(ofMissing),
             cutShort.stream().map(run -> run.describe() + ": cut short"),
-            lateHiddenIn.stream()
-                .map(run -> run.describe() + ": may hide late events of the range"))
+            lateHiddenIn.stream().map(run -> run.describe() + ": may hide events of the range"))
         .flatMap(lines -> lines)
         .toList();
   }

@@ -186,6 +186,18 @@ public record RangeFacts(
         .lacking(gaps);
   }
 
+  /** For an answer of which only so many events are known to pass its filter. All late ones may. */
+  public RangeFacts judgedBy(long counted) {
+    if (!cutShort.isEmpty() || uncountedEvents <= counted / 99) {
+      return this;
+    }
+    List<Windows> included =
+        runsWith(List.of()).stream()
+            .filter(run -> at(missing, run.from()).noneMatch(Missing::whole))
+            .toList();
+    return with(missing, Windows.joined(included), lateEvents, lateEventsExact, bounded);
+  }
+
   /** A view's gaps, but for the windows that were published without any of so many shards. */
   public List<Missing> unexplained(List<Missing> gaps, int allShards) {
     List<Missing> left = new ArrayList<>();

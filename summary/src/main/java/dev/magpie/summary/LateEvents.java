@@ -45,6 +45,12 @@ public record LateEvents(
   public static final long NO_WINDOW = Long.MAX_VALUE;
   public static final LateEvents NONE = unrecorded(WindowTally.NONE, NO_WINDOW);
 
+  /**
+   * Stands for the own window of events that are dated over ten years off, as in microseconds. No
+   * range has it, so they stretch no span of {@link Strays} over the ranges that people ask about.
+   */
+  public static final long NO_TIME = -(1L << 62);
+
   private static final long DAY_MS = 86_400_000;
   private static final int MAX_NAMED = 512;
 
@@ -102,7 +108,9 @@ public record LateEvents(
 
     /** Returns whether it wants to be told the event's merchant, through {@link #name}. */
     public boolean add(long ownWindow) {
-      if (ownWindow > window) {
+      if (isAbsurd(ownWindow, window, horizon)) {
+        late.add(NO_TIME, 1);
+      } else if (ownWindow > window) {
         early = early.plus(new Strays(1, ownWindow, ownWindow));
       } else if (ownWindow < window - horizon) {
         tooLate = tooLate.plus(new Strays(1, ownWindow, ownWindow));
@@ -148,6 +156,11 @@ public record LateEvents(
   /** An event that comes a day late counts at most so many windows after its own. */
   public static long horizonOf(long windowMs) {
     return DAY_MS / windowMs + 1;
+  }
+
+  /** See {@link #NO_TIME}. */
+  public static boolean isAbsurd(long ownWindow, long window, long horizon) {
+    return Math.abs(ownWindow - window) > 3653 * horizon;
   }
 
   /** Whether over 1% of a window's events came late. */

@@ -11,6 +11,7 @@ import dev.magpie.cli.backup.Holdings.HourLine;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Plan;
 import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import java.io.IOException;
 import java.time.Duration;
@@ -93,7 +94,11 @@ final class SharedTime {
 
   /** The own windows of their late events lack those too. */
   private void explain(RangeSet<Long> windows, RangeSummary summary) {
-    summary.lateEvents().late().forEach((own, count) -> lacking.add(spanOf(own)));
+    summary
+        .lateEvents()
+        .late()
+        .within(LateEvents.NO_TIME + 1, Long.MAX_VALUE)
+        .forEach((own, count) -> lacking.add(spanOf(own)));
     unexplained.removeAll(windows);
   }
 

@@ -48,6 +48,9 @@ final class SloView {
     return RollupView.heading(status)
         + RollupView.late(status)
         + RollupView.foreign(status.foreignEvents())
+        + (isExact || status.lateEvents() + status.foreignEvents() > 0
+            ? ""
+            : "some events may belong to this time though they count in another, or may be repeats\n")
         + ResultView.sampled(status.sampledEvents())
         + String.format(
             Locale.ROOT,

@@ -81,13 +81,17 @@ final class AnswerJudge {
   }
 
   /**
-   * A partial window hides events over a day late only until it has been examined, which no node
-   * does here.
+   * A partial window hides early events, and those over a day late, only until it has been
+   * examined, which no node does here.
    */
   private List<SavedRequest> events(Predicate<SavedRequest> which) {
     long recent = history.latest() - DAY;
     return history.saved.stream()
-        .filter(one -> one.isShown() || one.window() - one.own() <= DAY || one.window() > recent)
+        .filter(
+            one ->
+                one.isShown()
+                    || (one.own() <= one.window() && one.window() - one.own() <= DAY)
+                    || one.window() > recent)
         .filter(which)
         .toList();
   }
@@ -308,6 +312,11 @@ final class AnswerJudge {
     Predicate<SavedRequest> taken =
         one -> !view.equals("listed") || RandomHistory.LISTED.contains(one.merchant());
     foreign(answer, counted(answer, span, taken));
+    if (passes) {
+      assertThat(99L * lateAfter(span, taken).size())
+          .as("late in %s", answer)
+          .isLessThanOrEqualTo(counted(answer, span, taken).size());
+    }
     for (JsonNode row : answer.get("rows")) {
       Predicate<SavedRequest> inRow =
           taken.and(

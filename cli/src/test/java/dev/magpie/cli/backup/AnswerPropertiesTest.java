@@ -108,6 +108,7 @@ class AnswerPropertiesTest {
       history.defineAll();
       history.live(DAY);
 
+      history.sampledWindows.removeIf(own -> own > history.latest());
       assertThat(history.sampledWindows).hasSizeGreaterThan(2);
       for (long own : history.sampledWindows) {
         SloStatus status = history.cluster.api.slo("pay", null, new Span(own, own).parameters());

@@ -158,8 +158,11 @@ final class RandomHistory implements AutoCloseable {
     if (!isLost && happens(Trouble.OVER_A_DAY_LATE, isPartial ? 2 : 25)) {
       add(events, dice.nextInt(1, 300), window - DAY - dice.nextInt(2, DAY), 3, dice.nextInt(2));
     }
-    if (!isPartial && !isLost && happens(Trouble.EARLY, 10)) {
+    if (!isLost && happens(Trouble.EARLY, isPartial ? 1 : 10)) {
       add(events, dice.nextInt(1, 100), window + dice.nextInt(1, 12), 3, dice.nextInt(2));
+    }
+    if (!isPartial && !isLost && happens(Trouble.EARLY, 10)) {
+      add(events, 50, 1000 * window, 3, 1);
     }
     if (happens(Trouble.FLOOD, 40)) {
       add(events, 1500, window, 100_000, 0.5);

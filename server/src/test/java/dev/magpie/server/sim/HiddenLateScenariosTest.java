@@ -13,11 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog is saved in a window that is then published without its groups. */
 class HiddenLateScenariosTest {
+  /** The early events belong to a window that begins after the groups are back. */
+  private static final int AHEAD = 9;
+
   private final Simulation world =
       new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 10_000, 8000));
 
@@ -36,6 +41,8 @@ class HiddenLateScenariosTest {
     world.sources.add(source);
     if (backlog > 0) {
       source.send(Collections.nCopies(backlog, new Event(layout.startOf(window), "m", "r", 5)));
+      source.send(
+          Collections.nCopies(backlog, new Event(layout.startOf(window + AHEAD), "m", "r", 5)));
     }
     world.scheduler.runFor(2000);
     List<String> row =
@@ -60,6 +67,26 @@ class HiddenLateScenariosTest {
     assertThat(examined.lacks().isEmpty()).isEqualTo(backlog == 0);
     assertThat(factsOf(older).lateHiddenIn()).isEmpty();
     assertThat(factsOf(older).lateEventsExact()).isTrue();
+    assertThat(factsOf(window + AHEAD).earlyEvents()).isEqualTo(backlog);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A range learns of a late event only from the result of the window in which it counts",
+      withExceptions = AssertionError.class)
+  void aLateEventIsInItsRangesBoundsAsSoonAsItIsSaved() {
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    long window = nextResult();
+    Source source = new Source(world, "backlog", "t", 0);
+    world.sources.add(source);
+    source.send(
+        Collections.nCopies(50, new Event(world.plan.layout().startOf(window), "m", "r", 5)));
+    world.scheduler.runFor(2000);
+
+    RangeFacts facts = factsOf(window);
+    assertThat(facts.uncountedEvents() == 50 || !facts.provesBounds()).isTrue();
   }
 
   private long nextResult() {

@@ -1,9 +1,11 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.RangeAnswer;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,22 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
                 .anyMatch(this::hidesLateEvents),
         Promise.LATE_EVENTS,
         () -> claim + " has no reason to be inexact");
+  }
+
+  /** Each run that is said to hide late events lies after the range, and has a reason. */
+  void checkHidden(RangeAnswer answer) {
+    for (Windows run : answer.lateHiddenIn()) {
+      boolean hasReason =
+          model.lackedRoom
+              || run.from() < model.firstWindow
+              || run.from() <= model.lastMarkedByRestore
+              || model.hasOutlived(Context.RESULTS_LOG, run.from(), model.summaryRetentionMs())
+              || LongStream.rangeClosed(run.from(), run.to()).anyMatch(this::hidesLateEvents);
+      scheduler.check(
+          hasReason && run.from() > answer.to() && !answer.lateEventsExact(),
+          Promise.LATE_EVENTS,
+          () -> run + " hides nothing of " + answer);
+    }
   }
 
   private boolean hidesLateEvents(long window) {

@@ -36,6 +36,7 @@ final class EntryTally {
   private final EventSelection selection;
   private final WindowTally.Recorder onTime = new WindowTally.Recorder();
   private final WindowTally.Recorder late = new WindowTally.Recorder();
+  private final WindowTally.Recorder early = new WindowTally.Recorder();
   // By rank, so that a listed name is looked up once for a run and not for each event.
   private final Map<NameList, int[]> listedCounts = new LinkedHashMap<>();
   // By the current batch's numbers for its own names.
@@ -64,13 +65,11 @@ final class EntryTally {
   }
 
   private void addDate(long ownWindow, long window, int events) {
-    if (ownWindow <= window) {
-      (ownWindow == window ? onTime : late).add(ownWindow, events);
-    }
+    (ownWindow == window ? onTime : ownWindow < window ? late : early).add(ownWindow, events);
   }
 
   ScannedDates dates() {
-    return new ScannedDates(onTime.summarize(), late.summarize());
+    return new ScannedDates(onTime.summarize(), late.summarize(), early.summarize());
   }
 
   EventSelection selection() {
@@ -168,6 +167,7 @@ final class EntryTally {
     return recorder.heapBytes()
         + onTime.heapBytes()
         + late.heapBytes()
+        + early.heapBytes()
         + (view == null ? 0 : view.heapBytes());
   }
 

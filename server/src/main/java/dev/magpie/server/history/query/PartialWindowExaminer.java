@@ -14,12 +14,13 @@ import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.WindowTally;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A result that lacks shards does not say which late events they have saved, so it leaves every
- * earlier range in doubt. Once their groups are back, the publisher reads those events, and notes
- * them in the {@link ExaminedWindows}. Belongs to the term's loop.
+ * A result that lacks shards does not say which late or early events they have saved, so it leaves
+ * every earlier range in doubt. Once their groups are back, the publisher reads those events, and
+ * notes them in the {@link ExaminedWindows}. Belongs to the term's loop.
  */
 public final class PartialWindowExaminer {
   private static final long PAUSE_MS = 5000;
@@ -72,20 +73,33 @@ public final class PartialWindowExaminer {
     for (Gap gap : gaps) {
       done =
           done.thenCompose(
-                  before -> queries.lateEventsIn(gap, (late, found) -> lineOf(gap, late, found)))
+                  before -> queries.datesIn(gap, (dates, found) -> lineOf(gap, dates, found)))
               .thenCompose(around.examined()::add)
               .exceptionally(failure -> false);
     }
     return done;
   }
 
-  private static ExaminedWindows.Line lineOf(Gap gap, WindowTally late, QuerySummary found) {
-    LongSummaryStatistics own = new LongSummaryStatistics();
-    late.forEach((window, count) -> own.accept(window));
+  private ExaminedWindows.Line lineOf(Gap gap, ScannedDates dates, QuerySummary found) {
     return new ExaminedWindows.Line(
         gap.from(),
         gap.to(),
-        new Strays(late.total(), own.getMin(), own.getMax()),
+        straysOf(dates.late(), gap),
+        straysOf(Objects.requireNonNull(dates.early()), gap),
         found.sampled() > 0);
+  }
+
+  private Strays straysOf(WindowTally events, Gap gap) {
+    long horizon = LateEvents.horizonOf(context.layout().windowMs());
+    LongSummaryStatistics own = new LongSummaryStatistics();
+    LongSummaryStatistics counts = new LongSummaryStatistics();
+    events.forEach(
+        (window, count) -> {
+          if (!LateEvents.isAbsurd(window, gap.from(), horizon)) {
+            own.accept(window);
+            counts.accept(count);
+          }
+        });
+    return new Strays(counts.getSum(), own.getMin(), own.getMax());
   }
 }

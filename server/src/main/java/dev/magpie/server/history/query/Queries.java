@@ -27,7 +27,6 @@ import dev.magpie.server.result.publish.Results;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Run;
-import dev.magpie.summary.WindowTally;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.view.Scanned;
@@ -202,16 +201,13 @@ public final class Queries {
             loop);
   }
 
-  /**
-   * See {@link QueryRun#lateEventsIn}. They may be of any time. The summary is of all that was
-   * read.
-   */
-  <T> CompletableFuture<T> lateEventsIn(
-      RangeSummary.Gap gap, BiFunction<WindowTally, QuerySummary, T> outcome) {
+  /** See {@link QueryRun#datesIn}. They may be of any time. The summary is of all that was read. */
+  <T> CompletableFuture<T> datesIn(
+      RangeSummary.Gap gap, BiFunction<ScannedDates, QuerySummary, T> outcome) {
     PartFold fold = new PartFold(context, threads, foldMemory, noViews -> {});
     CompletableFuture<T> found = new CompletableFuture<>();
     found.whenComplete((late, failure) -> fold.close());
-    Rollup.Windows anyTime = new Rollup.Windows(Long.MIN_VALUE, gap.to());
+    Rollup.Windows anyTime = new Rollup.Windows(Long.MIN_VALUE, Long.MAX_VALUE);
     QueryRun run =
         new QueryRun(
             context,
@@ -226,7 +222,7 @@ public final class Queries {
             false);
     loop.after(
         completedFuture(gap)
-            .thenComposeAsync(run::lateEventsIn, loop)
+            .thenComposeAsync(run::datesIn, loop)
             .thenCompose(
                 late -> fold.root().thenApply(root -> outcome.apply(late, root.summary()))),
         found::complete,

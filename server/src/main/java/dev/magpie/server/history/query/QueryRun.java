@@ -148,10 +148,10 @@ final class QueryRun {
   }
 
   /**
-   * The late events that the gap's shards have saved in its windows, as far as their own time lies
-   * in the range. It fails unless all can be read.
+   * The own times of the events that the gap's shards have saved in its windows, as far as those
+   * lie in the range. It fails unless all can be read.
    */
-  CompletableFuture<WindowTally> lateEventsIn(Gap gap) {
+  CompletableFuture<ScannedDates> datesIn(Gap gap) {
     return Futures.allOrFirstFailure(
             gap.shards().stream()
                 .map(context.layout()::groupOf)
@@ -160,10 +160,10 @@ final class QueryRun {
                 .toList())
         .thenApply(
             done -> {
-              if (!missing.gaps().isEmpty()) {
+              if (!missing.gaps().isEmpty() || dates.early() == null) {
                 throw Refusal.unavailable("some of these events cannot be read");
               }
-              return dates.late();
+              return dates;
             });
   }
 

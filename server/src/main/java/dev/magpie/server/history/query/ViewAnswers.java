@@ -84,7 +84,7 @@ public final class ViewAnswers {
     return new Viewed(
         source,
         asked,
-        range.ofView(gaps, !asked.where().isEmpty()),
+        range.ofView(gaps, !asked.where().isEmpty()).judgedBy(rows.events().lower()),
         tableOf(asked.by(), rows, latencies),
         boundsOf(rows.failedEvents()));
   }

@@ -70,6 +70,17 @@ record BlindSpots(long horizon, List<Run> restored, List<Drift> examined, long r
         RangeSummary.within(Stream.concat(hiding, marked).toList(), last + 1, Long.MAX_VALUE));
   }
 
+  /** The recent partial windows in the day before a range, which may hide its early events. */
+  List<Run> before(long first, List<Gap> gaps) {
+    return RangeSummary.within(
+        unexamined(gaps).stream()
+            .filter(gap -> !gap.whole())
+            .map(gap -> new Run(gap.from(), gap.to()))
+            .toList(),
+        Math.max(recentFrom, first - horizon),
+        first - 1);
+  }
+
   long heapBytes() {
     return 40L * restored.size() + 120L * examined.size();
   }

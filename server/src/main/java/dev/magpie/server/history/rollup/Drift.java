@@ -7,11 +7,15 @@ import dev.magpie.summary.RangeSummary.Run;
  * Redated events of which only this is known: they count somewhere here, and belong somewhere
  * there.
  */
-record Drift(Kind kind, Run countsIn, Strays own) {
+record Drift(Kind kind, Run countsIn, Strays own, boolean maySample) {
+  /** A summary speaks for its own sampled spans. */
+  Drift(Kind kind, Run countsIn, Strays own) {
+    this(kind, countsIn, own, false);
+  }
+
   enum Kind {
     LATE,
-    /** Late, and perhaps sampled spans. */
-    SAMPLED,
+
     EARLY,
     /** Late, by a day at most as far as anyone can tell. */
     UNRECORDED

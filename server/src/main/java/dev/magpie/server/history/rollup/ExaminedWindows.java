@@ -11,6 +11,7 @@ import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The late events that partial results have left out, in one record at the voters. Each line is a
@@ -20,14 +21,21 @@ public final class ExaminedWindows {
   private static final String NAME = "examined-windows";
   private static final long PATIENCE_MS = 500;
 
-  /** Of under 150 bytes each. Beyond that the oldest are forgotten. */
+  /** Of under 240 bytes each. Beyond that the oldest are forgotten. */
   private static final int MAX_LINES = 4000;
 
   /**
-   * The shards that these windows lack have saved so many late events there, and perhaps sampled
-   * spans.
+   * The shards that these windows lack have saved so many late and early events there, and perhaps
+   * sampled spans.
    */
-  public record Line(long from, long to, Strays late, boolean maySample) {}
+  public record Line(long from, long to, Strays late, Strays early, boolean maySample) {
+    private Stream<Drift> drifts() {
+      Run windows = new Run(from, to);
+      return Stream.of(
+          new Drift(Drift.Kind.LATE, windows, late, maySample),
+          new Drift(Drift.Kind.EARLY, windows, early, maySample));
+    }
+  }
 
   record Stored(List<Line> lines) {}
 
@@ -69,16 +77,11 @@ public final class ExaminedWindows {
     return stored.parse(Stored.class, new Stored(List.of())).lines();
   }
 
-  /** Those that end with this window or later. */
+  /** Those that end with this window or later, or whose early events do. */
   List<Drift> from(long window) {
     return known.stream()
-        .filter(line -> line.to >= window)
-        .map(
-            line ->
-                new Drift(
-                    line.maySample ? Drift.Kind.SAMPLED : Drift.Kind.LATE,
-                    new Run(line.from, line.to),
-                    line.late))
+        .filter(line -> Math.max(line.to, line.early.to()) >= window)
+        .flatMap(Line::drifts)
         .toList();
   }
 

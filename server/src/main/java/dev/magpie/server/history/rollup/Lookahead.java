@@ -17,12 +17,14 @@ import java.util.function.Predicate;
  * on nothing else.
  *
  * @param isRead false if they cannot be read just now, and so may hold anything
+ * @param looksBack whether the earlier windows were read too
  * @param late by their own window
- * @param gaps those of the later windows
+ * @param gaps those of all that were read
  * @param sampling the parts whose sampled spans may belong to the range
  */
 record Lookahead(
     boolean isRead,
+    boolean looksBack,
     WindowTally late,
     SortedMap<LateEvents.Key, Long> named,
     List<Drift> drifts,
@@ -32,12 +34,20 @@ record Lookahead(
 
   static Lookahead unread(BlindSpots blind) {
     return new Lookahead(
-        false, WindowTally.NONE, LateEvents.NONE.named(), List.of(), List.of(), List.of(), blind);
+        false,
+        false,
+        WindowTally.NONE,
+        LateEvents.NONE.named(),
+        List.of(),
+        List.of(),
+        List.of(),
+        blind);
   }
 
   /** Reads a few dozen summaries, however far the others reach, and more only for their drifts. */
   static CompletableFuture<Lookahead> read(
       Run range,
+      boolean looksBack,
       WindowRuns earlier,
       WindowRuns later,
       BlindSpots blind,
@@ -51,12 +61,11 @@ record Lookahead(
             parts -> {
               LateEvents all = LateEvents.sum(parts.stream().map(Redated::held).toList());
               List<Gap> gaps = new ArrayList<>(later.expiredGaps());
-              parts.stream()
-                  .filter(part -> part.windows().from() > range.to())
-                  .forEach(part -> gaps.addAll(part.gaps()));
+              parts.forEach(part -> gaps.addAll(part.gaps()));
               gaps.sort(Comparator.comparingLong(Gap::from));
               return new Lookahead(
                   true,
+                  looksBack,
                   all.late().within(range.from(), range.to()),
                   LateEvents.within(all.named(), range.from(), range.to()),
                   parts.stream()

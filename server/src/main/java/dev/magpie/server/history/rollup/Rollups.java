@@ -390,7 +390,13 @@ public final class Rollups {
     long first = posed.looksBack ? Math.min(past.firstWindow(), span.from()) : span.from();
     WindowRuns earlier = spanOf(first, span.from() - 1);
     return Lookahead.read(
-            new Run(span.from(), span.to()), earlier, later, posed.blind, Hours.of(context), walk)
+            new Run(span.from(), span.to()),
+            posed.looksBack,
+            earlier,
+            later,
+            posed.blind,
+            Hours.of(context),
+            walk)
         .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->

@@ -146,6 +146,7 @@ final class RunDoubt {
             Math.min(run.to(), kept.to()));
     marked.addAll(unknown);
     List<Run> hiding = new ArrayList<>(around.blind().after(run.to(), gaps));
+    hiding.addAll(around.blind().before(run.from(), around.looksBack() ? gaps : List.of()));
     boolean bounded = around.isRead() && hiding.isEmpty() && within(marked).isEmpty();
 
     boolean hasLateDrifts =
@@ -163,7 +164,11 @@ final class RunDoubt {
     if (after > slack) {
       drifts.stream()
           .filter(drift -> drift.mayCountAfter(run))
-          .forEach(drift -> hiding.add(drift.countsIn()));
+          .forEach(
+              drift ->
+                  hiding.add(
+                      new Run(
+                          Math.max(run.to() + 1, drift.countsIn().from()), drift.countsIn().to())));
     }
     uncounted.add(after, Map.of());
     foreign.add(eventsOf(drifts, drift -> drift.mayBeForeignTo(run)), Map.of());
@@ -186,7 +191,9 @@ final class RunDoubt {
             sampledElsewhere
                 + eventsOf(
                     drifts,
-                    drift -> drift.kind() == Drift.Kind.SAMPLED && drift.mayCountAfter(run)),
+                    drift ->
+                        drift.maySample()
+                            && (drift.mayCountAfter(run) || drift.mayCountBefore(run))),
             doubtful,
             bounded);
   }

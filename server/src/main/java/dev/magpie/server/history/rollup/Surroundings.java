@@ -128,10 +128,11 @@ public final class Surroundings {
   }
 
   BlindSpots blindSpotsFrom(long window) {
+    long horizon = LateEvents.horizonOf(context.layout().windowMs());
     return BlindSpots.of(
-        LateEvents.horizonOf(context.layout().windowMs()),
+        horizon,
         past.cutShort(window, Long.MAX_VALUE),
-        examined.from(window),
+        examined.from(window - horizon),
         feed.latest());
   }
 }

@@ -3,8 +3,10 @@ package dev.magpie.server.history.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Range;
+import dev.magpie.protocol.Bounds;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.MerchantReport;
+import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Series;
@@ -14,7 +16,9 @@ import dev.magpie.server.result.publish.ArchiveRig;
 import dev.magpie.summary.LateEvents;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What ranges say of events that count in a later window. Each window lasts half an hour. */
@@ -254,6 +258,26 @@ class LateRangesTest {
     MerchantHistory small = history("small", first, first + 9, "1d");
 
     assertThat(small.points()).hasSize(1).allMatch(point -> point.upper() == 20);
+  }
+
+  @Test
+  void eventsOfAnAbsurdTimeWidenNoOtherRange() {
+    publish(2);
+    long early = rig.latest() + 2;
+    publishWith(
+        Stream.of(early, 1000 * early, first - 2 * DAY, 0L)
+            .map(own -> new LateEvents.Key(own, "big"))
+            .toList());
+    publish(3);
+
+    assertLate(first, first + 1, 0);
+    RangeFacts later =
+        rig.ask(
+            all ->
+                all.facts(early + 1, rig.latest(), Step.WHOLE, "", Map.of())
+                    .thenApply(facts -> Rollups.Answer.of(facts.whole(), facts.lacks())),
+            RangeFacts.class);
+    assertThat(later.byOwnTime(7)).isEqualTo(new Bounds(7, 7));
   }
 
   private void assertLate(long from, long to, long events, Windows... cutShort) {
