@@ -1,6 +1,6 @@
 # A restore silently had no summaries for the hour in which the new cluster began
 
-Status: what remains is an expiry and a refusal, which [the guide to backups](../../../docs/guide/backup.md) states since 0.6.
+Status: what remains is [open again](../open/busy-shared-hour.md), since it is costly and not impossible.
 
 In 0.5.0 it was: partly fixed.
 

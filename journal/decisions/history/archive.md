@@ -1,6 +1,6 @@
 # The archive
 
-Status: in force. A file is named by its group and first window and written only if absent, so no two files ever overlap. Parquet is written by parquet-java without Hadoop, and S3 is reached by AWS's SDK.
+Status: partly overturned. A file is named by its group and first window and written only if absent, so no two files ever overlap. Later: [gaps, the beginning, memory and the check](archive-from-facts.md) and [the client for S3](s3-calls.md) have changed.
 
 ## The problem
 

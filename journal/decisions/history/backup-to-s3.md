@@ -1,6 +1,6 @@
 # Backups in a bucket
 
-Status: in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock.
+Status: in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock. Later: [a name that was dropped is never used again](../../bugs/0.7/backups/paused-run-deletes-listed-file.md).
 
 ## The problem
 
