@@ -12,10 +12,12 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Labels;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
+import dev.magpie.protocol.Series;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -32,12 +34,13 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** A small node gets labels at their limits, several requests at once, and must not run out. */
-@EndToEnd(cores = 3)
+@EndToEnd(cores = 3, lengthy = true)
 class SmallNodeIT {
   private static final int AT_ONCE = 4;
   private static final int SHOP_BATCHES = 16;
   private static final int SHOPS_IN_BATCH = 256;
   private static final int UNITS = 32;
+  private static final int REGIONS = 300;
 
   private record Sent(int events, IntFunction<Labels> labels, IntFunction<String> unit) {}
 
@@ -48,11 +51,7 @@ class SmallNodeIT {
             new Layout(1000, 8, 4, 2), "auto", "auto", 300, Durations.FOREVER_MS, 3_600_000);
     try (Rig rig = new Rig(4, settings)) {
       rig.assignRoles("voter storage", "voter storage", "voter storage", "shard ingest api");
-      LocalNode small = rig.node(4);
-      small.setEnvironment(Map.of("MAGPIE_SMALL", "true"));
-      rig.cluster.setJavaOptions(List.of("-XX:TieredStopAtLevel=1"));
-      rig.cluster.start();
-      rig.awaitWhole();
+      LocalNode small = startWithSmallNode(rig);
       ProcessHandle process = small.process().orElseThrow();
       long first = rig.now() - 1;
 
@@ -104,6 +103,54 @@ class SmallNodeIT {
                       new String(node.get("/v1/replay?labels=a&" + range), UTF_8).lines().count())
                   .isEqualTo(1 + events));
     }
+  }
+
+  /** A series has no amounts, so it must not keep those of each point's rows. */
+  @Test
+  void aSeriesOfAViewWithManyUnitsFitsIt() throws Exception {
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(250, 4, 4, 1), "auto", "auto", 100, Durations.FOREVER_MS, 3_600_000);
+    try (Rig rig = new Rig(4, settings)) {
+      rig.assignRoles("voter storage shard ingest api", "voter storage", "voter storage", "api");
+      LocalNode small = startWithSmallNode(rig);
+      ProcessHandle process = small.process().orElseThrow();
+      rig.node(1)
+          .api()
+          .send("PUT", "/v1/views/pay", "{\"name\":\"pay\",\"by\":[\"region\"]}".getBytes(UTF_8));
+      long first = rig.now() + 1;
+      for (int window = 0; window < 60; window++) {
+        BatchBuilder builder = new BatchBuilder();
+        long nowMs = rig.layout.startOf(rig.now() + 1);
+        for (int i = 0; i < REGIONS * UNITS; i++) {
+          builder.add(new Event(nowMs, "m", "r" + i / UNITS, 5));
+          builder.describeLast(Labels.NONE, new Amount(100, "U" + i % UNITS));
+        }
+        save(
+            rig.node(1),
+            builder.toBytes(new BatchId("web", "s", window), 0, System.currentTimeMillis()));
+        rig.awaitPublished(rig.layout.windowOf(nowMs) - 1);
+      }
+      long last = rig.now() + 1;
+      rig.awaitPublished(last);
+
+      String path = "/v1/series?view=pay&from=" + first + "&to=" + last;
+      eventually(
+          () ->
+              assertThat(Json.read(small.api().patient().get(path), Series.class).regionEvents())
+                  .hasSize(REGIONS));
+
+      assertThat(small.process()).contains(process);
+    }
+  }
+
+  private static LocalNode startWithSmallNode(Rig rig) throws Exception {
+    LocalNode small = rig.node(4);
+    small.setEnvironment(Map.of("MAGPIE_SMALL", "true"));
+    rig.cluster.setJavaOptions(List.of("-XX:TieredStopAtLevel=1"));
+    rig.cluster.start();
+    rig.awaitWhole();
+    return small;
   }
 
   /** Each event has its own combination, as with a request's id. */

@@ -17,6 +17,7 @@ final class AnswerRoom implements LongConsumer, AutoCloseable {
   private final Supplier<Loans> loans;
   private final String token;
   private Loans.@Nullable Loan loan;
+  private long heldBytes;
   private boolean closed;
 
   AnswerRoom(Supplier<Loans> loans, String token) {
@@ -24,25 +25,39 @@ final class AnswerRoom implements LongConsumer, AutoCloseable {
     this.token = token;
   }
 
-  /** The request is about to hold so much. Throws a {@link Refusal} if it must not. */
+  /** The request is about to take so much for one step. Throws a {@link Refusal} if it must not. */
   @Override
-  public synchronized void accept(long bytes) {
+  public synchronized void accept(long stepBytes) {
+    long bytes = heldBytes + stepBytes;
     if (closed) {
       throw Refusal.unavailable("the caller has left");
     }
     if (bytes <= FREE_BYTES) {
       return;
     }
-    if (bytes > loans.get().totalBytes()) {
+    // What it keeps must leave room for its further reads.
+    long needed = Math.max(bytes, 2 * heldBytes);
+    if (needed > loans.get().totalBytes()) {
       throw Refusal.unavailable(
-          "this node has too little memory for so many rows and units, which take %d MB; ask a larger node, or add a filter"
-              .formatted(bytes >> 20));
+          "this node has too little memory for so many rows, units or points, which take over %d MB; ask a larger node, or ask for less"
+              .formatted(needed >> 20));
     }
     if (loan == null) {
       loan = loans.get().lend(token, bytes, Runnable::run);
     } else {
       loan.growTo(bytes);
     }
+  }
+
+  /** Likewise for what it keeps beside all later steps. */
+  synchronized void hold(long bytes) {
+    heldBytes += bytes;
+    accept(0);
+  }
+
+  /** Keeps only what it {@linkplain #hold holds}, since its next read needs a loan too. */
+  synchronized void endStep() {
+    keep(heldBytes);
   }
 
   /** The answer is made, and only so many bytes wait for its reader. */

@@ -10,6 +10,7 @@ import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Series;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
@@ -47,6 +48,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class BreakdownReads {
   static final String VIEW = "view";
+
+  // Of a series' point, as objects and twice as JSON. A name's character may be escaped there.
+  private static final long BYTES_PER_REGION = 500;
+  private static final long BYTES_PER_CHAR = 14;
+  private static final long BYTES_PER_PERCENTILE = 250;
+
+  /** The merchants and sources of the query that a scanned point keeps. */
+  private static final long BYTES_PER_QUERY = 24 << 10;
 
   private final Backend backend;
   private final RangeReads ranges;
@@ -288,6 +297,7 @@ final class BreakdownReads {
 
     /** It has regions only if it has them exactly, in every point. */
     CompletableFuture<Series> seriesOf(Viewed best, Step step, AnswerRoom room) {
+      room.endStep();
       return ranges.fairly(
           request,
           () ->
@@ -299,40 +309,44 @@ final class BreakdownReads {
     }
 
     private CompletableFuture<ViewedPoint> pointOf(Viewed best, RangeFacts point, AnswerRoom room) {
+      room.endStep();
       return summaryOf(List.of(point), List.of(best.source().view()), best.asked())
           .thenApplyAsync(
               kept -> {
                 ViewAnswers.makeRoom(room, kept, best.source().view(), latencies);
                 Viewed all = viewed(point, best.source(), best.asked(), kept);
-                return new ViewedPoint(all, regionsOf(all, point, kept));
+                Optional<List<BreakdownAnswer.Row>> regions = regionsOf(all, point, kept);
+                Function<List<BreakdownAnswer.Row>, Series.Piece> pieceOf =
+                    rows -> Series.Piece.of(all.range(), all.table(), all.failedEvents(), rows);
+                return new ViewedPoint(
+                    pieceOf.apply(List.of()), regions.map(pieceOf).map(piece -> held(piece, room)));
               },
               workers);
     }
 
     private Series seriesOf(Viewed best, RangeFacts.Stepped facts, List<ViewedPoint> points) {
-      boolean hasRegions = points.stream().allMatch(point -> point.regions.isPresent());
+      boolean hasRegions = points.stream().allMatch(point -> point.withRegions.isPresent());
       return Series.of(
           facts.outsidePoints(),
           facts.step(),
           points.stream()
-              .map(
-                  point ->
-                      Series.Piece.of(
-                          point.all.range(),
-                          point.all.table(),
-                          point.all.failedEvents(),
-                          hasRegions ? point.regions.orElseThrow() : List.of()))
+              .map(point -> hasRegions ? point.withRegions.orElseThrow() : point.bare)
               .toList(),
           SeriesQuestion::regionEventsOf,
           best.source().name());
     }
 
     CompletableFuture<Series> seriesOf(Scanner scans, Step step) {
+      scans.room.endStep();
       Function<Windows, CompletableFuture<Series.Piece>> scan =
           point ->
               scans
                   .run(() -> backend.query(point.from(), point.to(), question.filter(), latencies))
-                  .thenApply(Series.Piece::of);
+                  .thenApply(
+                      found -> {
+                        scans.room.hold(BYTES_PER_QUERY);
+                        return held(Series.Piece.of(found), scans.room);
+                      });
       return backend
           .rollups()
           .steps(range.from(), range.to(), step)
@@ -355,7 +369,21 @@ final class BreakdownReads {
     }
   }
 
-  private record ViewedPoint(Viewed all, Optional<List<BreakdownAnswer.Row>> regions) {}
+  /** It has none of the view's rows, whose amounts may take a hundred times as much. */
+  private record ViewedPoint(Series.Piece bare, Optional<Series.Piece> withRegions) {}
+
+  /** Charges for a point that is kept until its series is JSON. */
+  private static Series.Piece held(Series.Piece piece, AnswerRoom room) {
+    long bytes = 0;
+    for (WindowResult.Region region : piece.point().regions()) {
+      bytes +=
+          BYTES_PER_REGION
+              + BYTES_PER_CHAR * region.region().length()
+              + BYTES_PER_PERCENTILE * region.percentiles().size();
+    }
+    room.hold(bytes);
+    return piece;
+  }
 
   /** One point after another, so that a request holds one place and one point's summaries. */
   static <P, T> CompletableFuture<List<T>> inTurn(
