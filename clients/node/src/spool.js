@@ -111,12 +111,12 @@ export class Spool {
     const [outbox, now] = [this.#outbox, nowMs()];
     const isStalled = isInTrouble || [...outbox.sent.values()].some((batch) => batch.events.length > 0 && batch.inFlight && now - batch.sentAtMs > SLOW_MS);
     // While receipts flow, memory is the quickest way to the cluster.
-    const eighths = () => (8 * outbox.inMemory()) / this.#maxPending;
-    this.evictWhile((copy) => copy.file !== undefined && (eighths() > (isStalled ? 4 : 7) || outbox.ready.length > MOST_READY));
+    const crowded = this.#maxPending * (isStalled ? 1 / 2 : 7 / 8);
+    this.evictWhile((copy) => copy.file !== undefined && (outbox.inMemory() > crowded || outbox.ready.length > MOST_READY));
     this.#backlog.liveNode = node;
     this.#backlog.mustWait = isStalled || outbox.batches().some(hasCopy);
     // A process that is ending may be killed next.
-    const dueMs = this.#writeDueMs(this.#unwritten(), isInTrouble && this.#writeAllAtMs < Infinity, eighths() >= (isStalled ? 4 : 6));
+    const dueMs = this.#writeDueMs(this.#unwritten(), isInTrouble && this.#writeAllAtMs < Infinity, outbox.inMemory() >= crowded);
     if (now < dueMs) return Math.min(dueMs, now + TICK_MS);
     // While the disk fails, the buffer stays uncut, as it would without a spool.
     if (!this.#unwritten().some((batch) => batch.copy)) cutBuffer();

@@ -301,10 +301,10 @@ class SpoolTest(unittest.TestCase):
         self.node.answer = receipt
         client = self.client(max_pending=40_000)
         with mock.patch.object(_sender.Sender, "_wake"):
-            for latency_us in range(28_000):
+            for latency_us in range(34_000):
                 client.record("acct", "eu", latency_us)
         with mock.patch.object(Folder, "write") as write:
-            self.assertEqual(client.flush(60), Stats(saved=28_000))
+            self.assertEqual(client.flush(60), Stats(saved=34_000))
         write.assert_not_called()
 
     def test_forked_workers_leave_only_their_own_events_and_two_clients_share_them_out(self):

@@ -141,11 +141,11 @@ class Spool:
         outbox, now = self._outbox, now_ms()
         is_stalled = is_in_trouble or any(batch.events and batch.in_flight and now - batch.sent_at_ms > _SLOW_MS for batch in outbox.sent.values())
         # While receipts flow, memory is the quickest way to the cluster.
-        write_from, evict_above = (self._max_pending * eighths / 8 for eighths in ((4, 4) if is_stalled else (6, 7)))
-        self.evict_while(lambda copy: bool(copy.file) and (outbox.in_memory() > evict_above or len(outbox.ready) > _MOST_READY))
+        crowded = self._max_pending * (1 / 2 if is_stalled else 7 / 8)
+        self.evict_while(lambda copy: bool(copy.file) and (outbox.in_memory() > crowded or len(outbox.ready) > _MOST_READY))
         self._backlog.live_node = node
         self._backlog.must_wait = is_stalled or any(batch.events and batch.has_copy() for batch in (*outbox.sent.values(), *outbox.ready))
-        due_ms = self._write_due_ms(self._unwritten(), self._is_ending and is_in_trouble, outbox.in_memory() >= write_from)
+        due_ms = self._write_due_ms(self._unwritten(), self._is_ending and is_in_trouble, outbox.in_memory() >= crowded)
         if now < due_ms:
             return int(min(due_ms, now + _TICK_MS))
         # While the disk fails, the buffer stays uncut, as it would without a spool.

@@ -10,7 +10,7 @@ From half of the buffer on, batches were evicted although receipts flowed. A flu
 
 ## Fix
 
-While receipts flow, batches are written from 3/4 of the buffer and evicted from 7/8. A flush waits for the backlog's own events, which go before inherited ones. A close stays while receipts come, and gives inherited files two seconds, without the backlog's pauses at the start and at a window's end.
+While receipts flow, batches are written and evicted from 7/8 of the buffer. To write from 3/4 on, as Java does, made that job in Python half again as long in 10 of 24 runs, and redated over 55,000 events in three. A flush waits for the backlog's own events, which go before inherited ones. A close stays while receipts come, and gives inherited files two seconds, without the backlog's pauses at the start and at a window's end.
 
 ## Cost
 
