@@ -28,6 +28,9 @@ public final class JsonFields {
 
   private static final int MAX_QUOTED = 64;
 
+  /** Beyond any double. Arithmetic on a far larger exponent overflows. */
+  private static final int MAX_SCALE = 2000;
+
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -105,7 +108,9 @@ public final class JsonFields {
 
   public BigDecimal number(String field) {
     require(object.path(field).isNumber(), field, "must be a number");
-    return object.path(field).decimalValue();
+    BigDecimal number = object.path(field).decimalValue();
+    require(Math.abs((long) number.scale()) <= MAX_SCALE, field, "is out of range");
+    return number;
   }
 
   public boolean flag(String field) {

@@ -107,6 +107,9 @@ public record ViewDefinition(
     Map<String, List<String>> where = body.textsByKey("where");
     List<String> merchants = body.texts("merchants");
     long from = body.has("from_window") ? body.wholeNumber("from_window") : 0;
+    if (!body.texts("former").isEmpty() && (from <= 0 || !body.has("objective"))) {
+      throw Refusal.invalid("former", "is only for an objective that is being restored");
+    }
     if (!body.has("objective")) {
       return new ViewDefinition(body.text("name"), by, where, merchants, null, from);
     }

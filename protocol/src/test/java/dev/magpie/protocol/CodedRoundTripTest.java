@@ -29,8 +29,11 @@ class CodedRoundTripTest {
   }
 
   private static Batch coded(BatchId id, List<Whole> events, NameList list) {
-    return Batch.parse(
-        RandomEvents.builderOf(events).toCoded(id, 3, STAMP_MS, 5, list, list.progress()));
+    byte[] frame =
+        RandomEvents.builderOf(events).toCoded(id, 3, STAMP_MS, 5, list, list.progress());
+    // All that the port does, but for its refusal of the flags of spans.
+    assertThat(Batch.headOf(frame).events()).isEqualTo(events.size());
+    return Batch.parse(frame);
   }
 
   @ParameterizedTest

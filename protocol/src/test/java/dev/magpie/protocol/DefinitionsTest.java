@@ -30,6 +30,7 @@ class DefinitionsTest {
         "{'name':'a','where':{'k':null}} | where.k",
         "{'name':'a','where':['k']} | where",
         "{'name':'a','by':'k'} | by",
+        "{'name':'a','by':['k'],'former':17} | former",
         "{'name':1,'by':['k']} | name",
         "{'name':'a','merchants':['m',true]} | merchants[1]",
         "{'name':'a','from_window':'5'} | from_window",
@@ -55,6 +56,7 @@ class DefinitionsTest {
         "{'under_us':1,'target':'0.9','period_ms':1} | target",
         "{'under_us':1,'target':0.9,'period_ms':1,'target':0.5} | target",
         "{'under_us':1,'target':0.9} | period_ms",
+        "{'under_us':1,'target':100e2147483647,'period_ms':1} | target",
         "{'under_us':1,'target':0.9,'period_ms':1,'merchant':['a']} | merchant",
         "{'under_us':1,'target':1e99999999999,'period_ms':1} |"
       })
