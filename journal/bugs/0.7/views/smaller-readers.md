@@ -18,4 +18,4 @@ A read borrows up to 96 MB on the default heap, where it was 68. A `small` node 
 
 ## Tests
 
-`ViewLimitsTest.oneLabelOfManyStaysExactInAMergeWithRoomOnlyForIt` and `ViewLagScenariosTest.aSmallerNodeReadsANarrowViewExactlyBesideWideOnes`.
+`ViewLimitsTest.oneLabelOfManyStaysExactInAMergeWithRoomOnlyForIt` and `ViewLagScenariosTest.wideViewsTravelInSlicesAndASmallerNodeReadsANarrowOneBesideThem`.

@@ -46,7 +46,7 @@ public final class Version {
   /** A group remembers the processes that nest server spans without flags. */
   public static final int NESTING_SINCE = 12;
 
-  /** Declared views are stored in logs of their own. */
+  /** Declared views are stored in logs of their own, and large folds of views travel in slices. */
   public static final int VIEW_LANES_SINCE = 12;
 
   /** A restore's plan may name lost windows before its first piece, and a backup carries marks. */

@@ -178,7 +178,7 @@ class ViewLagScenariosTest {
   }
 
   @Test
-  void aSmallerNodeReadsANarrowViewExactlyBesideWideOnes() {
+  void wideViewsTravelInSlicesAndASmallerNodeReadsANarrowOneBesideThem() {
     Seeds.silenceNodes();
     Plan all = Plan.keepingEvents(3, 10_000);
     Plan plan = new Plan(3, 2, all.settings(), all.resultsRetentionMs());
@@ -195,6 +195,9 @@ class ViewLagScenariosTest {
     world.scheduler.runFor(21_000 - world.scheduler.timeOfDayMs() % 10_000);
     long nowMs = world.scheduler.timeOfDayMs();
     long window = plan.layout().windowOf(nowMs);
+    List<String> asked = new ArrayList<>();
+    // It drops nothing, and only notes what is sent.
+    world.hosts.forEach(host -> host.dropsRequests = ask -> !asked.add(ask.getClass().getName()));
     Source source = new Source(world, "long", "t", 0);
     world.sources.add(source);
     source.backOffFor(60_000);
@@ -204,6 +207,7 @@ class ViewLagScenariosTest {
       world.scheduler.runFor(300);
     }
     world.scheduler.runFor(15_000);
+    assertThat(asked).filteredOn(name -> name.endsWith("AskSlice")).hasSizeGreaterThan(5);
 
     View narrow = View.of(Selection.of("region"));
     List<ViewSummaries> read = new ArrayList<>();
@@ -220,7 +224,7 @@ class ViewLagScenariosTest {
 
   private static Event large(int id, long unit, long timeMs) {
     String text = id + "-".repeat(120);
-    return new Event(timeMs, "m1", "eu", 1000)
+    return new Event(timeMs, "m" + id, "eu", 1000)
         .describedBy(
             Labels.of(Map.of("request_id", text, "copy", text)),
             new Amount(1, unit + "u".repeat(60)));

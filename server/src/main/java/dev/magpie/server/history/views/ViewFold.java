@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +45,18 @@ final class ViewFold {
   record Gather(long window, List<Integer> groups, List<Long> views, int hops)
       implements Peers.BulkyRequest<Gathered> {}
 
-  /** {@code gone} are the groups that can never give this window. */
+  /**
+   * The merge of some groups' parts.
+   *
+   * @param gone the groups that can never give this window
+   * @param whole present if it has only the first slice of the summaries
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Gathered(byte[] summaries, List<Integer> groups, List<Integer> gone) {}
+  record Gathered(
+      byte[] summaries,
+      List<Integer> groups,
+      List<Integer> gone,
+      ViewSlices.@Nullable Whole whole) {}
 
   private record Head(long events, List<Integer> missingShards) {}
 
@@ -65,7 +76,20 @@ final class ViewFold {
         .peers()
         .serve(
             Gather.class,
-            ask -> catalog.find(ask.views).thenCompose(views -> relayOf(views).answer(ask, views)));
+            ask ->
+                catalog
+                    .find(ask.views)
+                    .thenCompose(views -> relayOf(views).answer(ask, views))
+                    .thenApply(reply -> ViewSlices.startOf(reply, context)));
+    context
+        .peers()
+        .serve(
+            ViewSlices.AskSlice.class,
+            ask -> completedFuture(ask).thenApply(it -> ViewSlices.answer(it, lastReplies())));
+  }
+
+  private Stream<Gathered> lastReplies() {
+    return Stream.of(ViewLane.values()).map(relays).flatMap(ViewRelay::lastReply);
   }
 
   private ViewRelay relayOf(List<View> views) {

@@ -14,6 +14,7 @@ import dev.magpie.summary.view.ViewSummaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,12 @@ final class ViewRelay {
     return reply.copy();
   }
 
+  synchronized Stream<Gathered> lastReply() {
+    return last == null || last.reply.isCompletedExceptionally()
+        ? Stream.of()
+        : Stream.ofNullable(last.reply.getNow(null));
+  }
+
   private CompletableFuture<Gathered> gather(Gather ask, List<View> views) {
     List<CompletableFuture<Gathered>> relayed = new ArrayList<>();
     List<Integer> own = ask.groups().stream().filter(groups::runs).toList();
@@ -73,7 +80,8 @@ final class ViewRelay {
       if (ask.hops() > 0 && !errand.node().id().equals(context.self())) {
         Gather onward = new Gather(ask.window(), errand.groups(), ask.views(), ask.hops() - 1);
         String address = errand.node().peerAddress();
-        relayed.add(context.peers().ask(address, onward, ask.hops() * TIMEOUT_PER_HOP_MS));
+        relayed.add(
+            ViewSlices.fetch(context.peers(), address, onward, ask.hops() * TIMEOUT_PER_HOP_MS));
       }
     }
     List<CompletableFuture<ViewSummaries>> made = parts.partsOf(own, ask.window(), views);
@@ -109,6 +117,6 @@ final class ViewRelay {
         gone.addAll(reply.join().gone());
       }
     }
-    return memory.merge(ready).thenApply(all -> new Gathered(all.toBytes(), included, gone));
+    return memory.merge(ready).thenApply(all -> new Gathered(all.toBytes(), included, gone, null));
   }
 }
