@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Views may be late or wide, but lack nothing whose events are saved. */
 @Tag("slow")
@@ -43,7 +44,7 @@ class ViewLagScenariosTest {
     dropFolds(world, ask -> false);
 
     judge.demandAll();
-    world.await("the views catch up", 10_000, () -> lagMs(world, ViewLane.DECLARED) == 0);
+    assertThat(lagMs(world, ViewLane.DECLARED)).isLessThan(4000);
   }
 
   @Test
@@ -85,6 +86,47 @@ class ViewLagScenariosTest {
 
     dropFolds(world, ask -> false);
     judge.demandAll();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all declared views of a window are one entry",
+      withExceptions = AssertionError.class)
+  void aNarrowViewDoesNotWaitForAnotherDeclaredView() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
+    ViewJudge judge = withViews(world);
+    ViewJudge.Asked narrow = judge.asked(View::isDeclared).get(0);
+    View wide = View.of(Selection.of("merchant", "endpoint"));
+
+    dropFolds(world, ask -> ask.contains(String.valueOf(wide.id())));
+    judge.define(ViewJudge.viewBy("merchant", "endpoint"));
+    world.scheduler.runFor(5000);
+
+    judge.demand(narrow, world.model.firstWindow, world.model.latest(), answer -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "windows are stored in order, and never revised",
+      withExceptions = AssertionError.class)
+  void laterWindowsDoNotWaitForAGroupThatStaysAway() {
+    Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
+    withViews(world);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    String away =
+        Context.logsOf(world.plan.layout()).stream()
+            .filter(log -> !world.ownerOf(log).equals(publisher))
+            .findFirst()
+            .orElseThrow();
+
+    dropFolds(world, ask -> true);
+    world.scheduler.runFor(2000);
+    world.hosts.forEach(host -> host.cannotOpen = away::equals);
+    world.ownerOf(away).crash();
+    dropFolds(world, ask -> false);
+    world.scheduler.runFor(40_000);
+
+    assertThat(lagMs(world, ViewLane.PROMPT)).isLessThan(30_000);
   }
 
   @Test

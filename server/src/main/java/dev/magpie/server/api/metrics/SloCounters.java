@@ -42,7 +42,7 @@ public final class SloCounters extends RunningTotals<SloCounters.Folded> {
   private static CompletableFuture<Folded> read(Views views, long from, long to) {
     return views
         .catalog()
-        .list()
+        .confirmed()
         .thenApply(all -> all.stream().filter(one -> one.definition().objective() != null).toList())
         .thenCompose(
             slos ->

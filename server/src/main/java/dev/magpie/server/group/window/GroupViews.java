@@ -57,11 +57,6 @@ public final class GroupViews {
 
     Stream<ViewRecorder> release(long window, List<View> all) {
       List<View> views = among(all);
-      if (!views.isEmpty() && window <= outdated) {
-        // The fold is so far behind that what is recorded now would be outdated too. It needs the
-        // processor's time to catch up.
-        forgetThrough(reached + 1);
-      }
       if (views.isEmpty() || window < wholeFrom) {
         return Stream.of();
       }
@@ -80,9 +75,6 @@ public final class GroupViews {
   private final long roomBytes;
   private final List<Kind> kinds = List.of(new Kind(true), new Kind(false));
   private Supplier<List<View>> wanted = List::of;
-  private long reached = Long.MIN_VALUE;
-  // The windows up to this one were published too long ago to be kept.
-  private long outdated = Long.MIN_VALUE;
 
   /** {@code roomBytes} are for each recorder. */
   public GroupViews(Layout layout, long roomBytes) {
@@ -97,7 +89,6 @@ public final class GroupViews {
   }
 
   public void add(GroupEntry entry, List<LoggedBatch> batches) {
-    reached = entry.reached();
     for (Kind kind : kinds) {
       kind.add(entry, batches);
     }
@@ -151,7 +142,7 @@ public final class GroupViews {
 
   /** Views are fetched right after their result, unless the publisher has fallen behind. */
   public void notePublished(long window) {
-    outdated = window - 1 - Math.max(KEPT_WINDOWS, KEPT_MS / layout.windowMs());
+    long outdated = window - 1 - Math.max(KEPT_WINDOWS, KEPT_MS / layout.windowMs());
     for (Kind kind : kinds) {
       kind.forgetThrough(outdated);
       kind.recorders.headMap(window, true).values().forEach(ViewRecorder::dropCaches);

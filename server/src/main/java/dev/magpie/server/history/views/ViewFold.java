@@ -39,6 +39,7 @@ final class ViewFold {
 
   private static final long RETRY_PAUSE_MS = 100;
   private static final int HOPS = 2;
+  private static final int ROUNDS_PER_WARNING = 300;
 
   /** {@code hops} is how often it may still be passed on. */
   @Peers.Named("views.fold")
@@ -147,7 +148,8 @@ final class ViewFold {
     private final List<View> views;
     private final OwnerTerm term;
     private final ViewRelay relay;
-    // One step at a time uses it.
+    // One step at a time uses these.
+    private long rounds;
     private final List<ViewSummaries> got = new ArrayList<>();
 
     Pursuit(long window, List<View> views, OwnerTerm term) {
@@ -158,6 +160,9 @@ final class ViewFold {
     }
 
     void ask(List<Integer> groups) {
+      if (++rounds % ROUNDS_PER_WARNING == 0) {
+        LOG.warn("The views of window {} still wait for groups {}", window, groups);
+      }
       List<Long> ids = List.copyOf(Lists.transform(views, View::id));
       relay
           .answer(new Gather(window, groups, ids, HOPS), views)
