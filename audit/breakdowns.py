@@ -153,6 +153,13 @@ def coverage(record: Record) -> Iterator[Case]:
         yield unless(question["status"] in ((200,) if question["last_word"] else (0, 200, 429, 503)), "no answer", question["path"], question["status"])
 
 
+@derived("replay")
+def redated_in(record: Record) -> Counter[tuple[int, int]]:
+    """By own window and the one in which they count. An objective cannot tell whose they are, so the unlabelled senders' are among them."""
+    pairs = ((time_ms // record["window_ms"], window) for time_ms, *_, window in record["replay"])
+    return Counter((own, window) for own, window in pairs if own != window)
+
+
 def verdict_of(events: list[Event], slo: Record) -> tuple[int, Fraction, str]:
     """The bad events, the share of good ones, and what follows."""
     bad = sum(event.failed or event.latency_us > slo["under_us"] for event in events)
@@ -167,7 +174,7 @@ def objectives(record: Record) -> Iterator[Case]:
         events = counted(record, answer, where)
         bad, good, proven = verdict_of(events, slo)
         # Late events that stay within the range must cancel. Early ones are known only by the span of their times.
-        redated = sum(not answer["from"] <= saved.event.time_ms // record["window_ms"] <= window for window in included(answer) for saved in by_window(record)[window])
+        redated = sum(count for (own, window), count in redated_in(record).items() if answer["from"] <= window <= answer["to"] and not answer["from"] <= own < window)
         true = sum(event.latency_us > slo["under_us"] for event in events), sum(event.failed for event in events)
         said = answer["slow_events"], answer["failed_events"]
         tight = all(holds(answer[field], count) and answer[field]["lower"] >= count - redated for field, count in (("events", len(events)), ("bad_events", bad)))

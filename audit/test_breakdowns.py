@@ -21,7 +21,7 @@ def true_record() -> Record:
            "amounts": [{"unit": "USD", "sum": exactly("12"), "failed_sum": exactly("7")}], "unlisted_unit_upper": "0"}
     question = {"path": "", "where": {}, "status": 200, "last_word": True}
     receipt = {"status": 200, "body": json.dumps({"redated": [], "ignored": [{"index": 1, "field": "labels.X"}]})}
-    return {"window_ms": 1000, "upgraded": 0, "finalized": 0, "saved": [Saved(QUICK, 100, 0), Saved(FAILED, 100, 1)],
+    return {"window_ms": 1000, "upgraded": 0, "finalized": 0, "replay": [], "saved": [Saved(QUICK, 100, 0), Saved(FAILED, 100, 1)],
             "results": {100: json.dumps({"missing_shards": [], "cut_short": False})},
             "labelled": [{"id": "b", "began": 100, "events": [QUICK, FAILED], "attempts": [receipt], "flaws": {(1, "labels.X")}, "by_library": False}],
             "questions": [{**question, "kind": "breakdown", "by": ["route"], "crowded": False, "view": "v",
@@ -55,6 +55,7 @@ LIES: list[tuple[Any, tuple, object]] = [
     (coverage, (*BREAKDOWN, "view"), "another"),
     (coverage, ("questions", 0, "status"), 503),
     (objectives, (*OBJECTIVE, "slow_events"), 2),
+    (objectives, (*OBJECTIVE, "events"), {"lower": 1, "upper": 2}),
     (objectives, (*OBJECTIVE, "good"), exactly(0.6)),
     (objectives, (*OBJECTIVE, "verdict"), "unproven"),
     (objectives, (*OBJECTIVE, "slo", "target"), 0.51),

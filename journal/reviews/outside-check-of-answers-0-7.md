@@ -32,7 +32,7 @@ Without a fault, an objective's period was `met` and exact in 99 reads of 99.
 | The audit's objectives | Stricter on verdicts, and weaker on counts. | Late events within a range must cancel, and hidden windows must be partial, and gone in the end. |
 | The audit's refusals | Any later partial window excused a 409 for ever. | Only for a minute. |
 
-Those last changes were not checked again from outside.
+Those last changes were not checked again from outside. The audit's drills `spools` and `labels` then kept every promise, once the judge of objectives counted the redated events of the unlabelled senders too.
 
 ## Leads that nobody ran
 
