@@ -4,7 +4,7 @@ Status: in force. `RangeDoubt` makes the facts of a range and of each step, and 
 
 ## The problem
 
-Outside tests of 0.6.0 got [18 kinds of false answer](../../bugs/0.7/answers), nearly all in plain use. Each route began from certainty, and subtracted the doubts that its author knew. Five classes added up late events, each in its own way.
+Outside tests of 0.6.0 got 18 kinds of false answer, which have their entries in `bugs/0.7/answers`, nearly all in plain use. Each route began from certainty, and subtracted the doubts that its author knew. Five classes added up late events, each in its own way.
 The same rule also said too little: any window with over 1% late made a month `unproven`, although those events were counted to the last one.
 
 ## The design

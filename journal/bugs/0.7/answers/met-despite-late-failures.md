@@ -11,3 +11,5 @@ An outside check of recorded fault runs found it. Fifty failed requests beside 1
 **Cost.** While a partial window is unread, `complete_only` refuses every earlier range. The day before a lost window is refused for good.
 
 **Test.** `AnswerPropertiesTest`, and `HiddenLateScenariosTest`.
+
+The script that found it sometimes asks for the publisher before there is one, and then cannot tell. A copy that waits for it showed both triggers on 0.6.0, and neither afterwards.
