@@ -6,9 +6,11 @@ import dev.magpie.protocol.Change;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -57,6 +59,7 @@ final class ChangeList {
   private final WindowQuality quality;
   private final Map<String, Listed> byKey = new HashMap<>();
   private final List<Listed> found = new ArrayList<>();
+  private final Set<Listed> repeated = new HashSet<>();
 
   ChangeList(long window, long windowMs, WindowQuality quality, List<Listed> before) {
     this.window = window;
@@ -83,7 +86,7 @@ final class ChangeList {
       BooleanSupplier begins) {
     Listed before = byKey.get(kind + name);
     if (before != null && !lasts && !quality.teaches() && mayLast.getAsBoolean()) {
-      found.add(before);
+      repeated.add(before);
       return Verdict.CHANGED;
     }
     if (!lasts || (before == null && !begins.getAsBoolean())) {
@@ -108,7 +111,12 @@ final class ChangeList {
     Stream.of(kinds)
         .map(kind -> byKey.get(kind + name))
         .filter(Objects::nonNull)
-        .forEach(found::add);
+        .forEach(repeated::add);
+  }
+
+  /** Whether this window says nothing about it, so that its figures are an earlier window's. */
+  boolean isRepeated(Listed listed) {
+    return repeated.contains(listed);
   }
 
   /** Those that the window before listed. */
@@ -122,7 +130,7 @@ final class ChangeList {
 
   /** By kind, and then the largest difference first. */
   List<Listed> toList() {
-    return found.stream()
+    return Stream.concat(found.stream(), repeated.stream())
         .sorted(
             Comparator.comparing(
                 Listed::change,

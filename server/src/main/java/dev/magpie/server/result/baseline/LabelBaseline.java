@@ -129,7 +129,7 @@ public final class LabelBaseline {
     makeRoom();
     List<Change> findings =
         Stream.of(LABEL_FAILING, LABEL_SLOW, LABEL_SURGED)
-            .flatMap(kind -> findingsOf(kind, window, seen))
+            .flatMap(kind -> findingsOf(kind, window, found, seen))
             .toList();
     ready = new Ready(findings, tracked.isEmpty() ? new byte[0] : toBytes(findings));
   }
@@ -236,21 +236,22 @@ public final class LabelBaseline {
     }
   }
 
-  /** The likeliest causes, with their names. One whose row is missing stays as it was. */
-  private Stream<Change> findingsOf(String kind, long window, Map<String, @Nullable Seen> seen) {
-    Stream<Change> repeated =
-        findings().stream()
-            .filter(one -> one.kind().equals(kind) && !seen.containsKey(idOf(one.name())));
-    List<Change> ofKind =
-        changes.stream().map(Listed::change).filter(one -> one.kind().equals(kind)).toList();
-    return Stream.concat(
-            repeated.filter(
-                old -> ofKind.stream().anyMatch(one -> one.name().equals(idOf(old.name())))),
-            ofKind.stream()
-                .flatMap(
-                    one ->
-                        Stream.ofNullable(seen.get(one.name()))
-                            .map(row -> named(one, row, window))))
+  /** The likeliest causes, with their names. One that is only repeated stays as it was. */
+  private Stream<Change> findingsOf(
+      String kind, long window, ChangeList found, Map<String, @Nullable Seen> seen) {
+    Map<String, Change> earlier = new HashMap<>();
+    findings().stream()
+        .filter(one -> one.kind().equals(kind))
+        .forEach(one -> earlier.put(idOf(one.name()), one));
+    return changes.stream()
+        .filter(listed -> listed.change().kind().equals(kind))
+        .flatMap(
+            listed -> {
+              String id = listed.change().name();
+              return found.isRepeated(listed)
+                  ? Stream.ofNullable(earlier.get(id))
+                  : Stream.ofNullable(seen.get(id)).map(row -> named(listed.change(), row, window));
+            })
         .sorted(
             Comparator.comparing((Change one) -> Objects.requireNonNullElse(one.q(), 0.0))
                 .thenComparing(LabelBaseline::evidenceOf, Comparator.reverseOrder()))

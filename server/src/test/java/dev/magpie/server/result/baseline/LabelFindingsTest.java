@@ -204,6 +204,22 @@ class LabelFindingsTest {
   }
 
   @Test
+  void aFindingThatOnlyMayLastKeepsTheWindowOfItsFigures() {
+    settle();
+    List<Change> found = traffic.next(EVENTS, payment -> payment.failed |= payment.endpoint == 1);
+    Change cause = found.get(0);
+    assertThat(cause.kind() + " " + cause.name()).isEqualTo("label_failing endpoint=/e1");
+
+    traffic.mayLackEvents = true;
+    for (int i = 0; i < 3; i++) {
+      assertThat(traffic.next(EVENTS * 2 / 3, USUAL)).contains(cause);
+      traffic.readBaselineBack();
+    }
+    traffic.mayLackEvents = false;
+    assertThat(traffic.next(EVENTS, USUAL)).isEmpty();
+  }
+
+  @Test
   void idsAsLabelsKeepTheStateSmallAndHideNothing() {
     Consumer<Payment> ids =
         payment -> {

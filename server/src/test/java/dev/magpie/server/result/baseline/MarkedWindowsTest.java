@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The findings of windows that are partial or cut short, and so may lack events. */
 class MarkedWindowsTest {
@@ -69,6 +70,19 @@ class MarkedWindowsTest {
 
     assertThat(marked(windows).next(EVENTS, r -> r.dropped = r.source >= 34).changes())
         .isEqualTo(changes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a region's change is repeated with an earlier window's figure",
+      withExceptions = AssertionError.class)
+  void aRegionsChangeThatOnlyMayLastNamesTheWindowOfItsFigures() {
+    Windows windows = settled();
+    WindowResult failing = windows.next(EVENTS, r -> r.failed |= r.source == 35);
+
+    assertThat(marked(windows).next(EVENTS, r -> r.dropped = r.source >= 34).changes())
+        .extracting(Change::window)
+        .containsExactly(failing.window());
   }
 
   /** The worst of its events are all that have come, so the shares look far higher than usual. */
