@@ -164,3 +164,24 @@ Eight more salts of 24 small classes, and more for two tests, showed these:
 | `BusyProcessors.aSenderThatHasLeft...`, `Takeover.onlyThePublishersFirstStandby...` | 1 of 8 each | Not traced | Open |
 | `CutShort.aSenderWithoutWatermarksThatSendsEveryFourWindows...` | 1 of 20 | The sender repeated its last batch 12 s later by chance. By the rule that is a fault, and marks another minute | The test was wrong. Its sender now ends when the test says so; 20 of 20 pass |
 | `NestedSpan.eachSpanThatIsFoundByItsTrace...` | After a shift | A flood of 5,859 events was over the limit for one batch on its heaps of 32 MB, and rightly got 413 | The test was wrong. It now allows that from 5,000 events on, if none of them is saved |
+
+## In 0.7
+
+`Overload.onFullProcessorsADeadOwnerIsStillReplacedWithinSeconds` failed again with its second seed, and this time it was traced. The last log had its heir 1,130 ms after the crash.
+The test's senders pick any node for each try, also the dead one, and pause for up to 2 s. So three windows got their last events 2,403, 2,163 and 2,363 ms after their ends, and their results came about 890 ms later, where 3,000 are allowed.
+That wait is three quarters of the outage, as the closing rule says. A rule that closed sooner would redate such events, and a batch can miss the live nodes any number of times.
+
+**The test was wrong, and two tests replace it.** The server is unchanged.
+
+| Test | Senders | Demands | With 80 seeds |
+|---|---|---|---|
+| The old name | retry within 200 ms and stay with their node, as clients do | 3 s, now with six seeds | the slowest result took 2,583 ms |
+| `soItIsBesideSendersThatRetrySlowly` | as before, with the same seeds | every log has an heir within 2 s. A result takes 3 s, or 1 s after its window's last event if that is later, and never over 6 s | one seed had results over 3 s. The slowest heir of all 160 runs took 1,220 ms |
+
+`Failover.aSplitOfThePeerNetworkMovesOnly...` failed once with its third seed, after 3,299 ms of 3,000. It fails with 3 of 24 salts on 0.6.0, and with 2 of 24 on the new code.
+The rule holds a window for 3 s beyond the grace for a sender that tries the other side of the split. Later changes shifted the numbers, and the unchanged test passes again. **That fixes nothing.**
+
+On one tree in between, 4 of the simulation's 2,000 seeds failed. In two a group trimmed a window that the model still wanted, after full logs and a takeover. In two results stayed 1.5 and 3.4 s late after the faults.
+They were not traced, and the seeds passed once the numbers had shifted. We did not measure how often other seeds fail on 0.6.0.
+
+`CutShort.aMissingBatchOfASenderWithoutWatermarksMarksItsWindow` failed after a shift, since its sender repeated an answered batch by chance. By the rule that is a fault. The sender now repeats none, and the assertions are unchanged. Someone who did not make that change has read it, and found it as strict.
