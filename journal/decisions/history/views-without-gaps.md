@@ -66,3 +66,25 @@ In a run on starved nodes, a lane that had fallen behind never used what the own
 A recorder or a merge has a room of 2% of the heap, from 6 to 40 MB, and borrows twice that before it starts. Within the room the largest view shrinks first, so one below its fair share is never cut. Objectives are bounded by their lists, and are never cut.
 
 I first gave readers the same room, and an outside test [found](../../bugs/0.7/views/smaller-readers.md) that answers then depended on the node. Readers now get 8%, and merge only the label that was asked for.
+
+## The goal, and what stands in its way
+
+The goal was five two-core nodes at 3 M events a second, with the twelve views and four objectives of `scripts/views-load`: no gap in ten minutes, also through faults, objectives within 2 s of each result, and results within a second.
+**The speeds are not met in any run, and no run was on a quiet machine or lasted ten minutes.** Other work shared the nodes' cores. Each node had 600,000 events a second, and each line is one run.
+
+| Code | Nodes | Load average on 32 cores | All threads, ns an event | The groups' | The views' and objectives' | Collector | Result, s: median and worst | Objectives after it | Declared views |
+|---|--:|--:|--:|--:|--:|--:|---|---|---|
+| 0.6.0 | 3 | 106 | 2,009 | 203 | 670 | 636 | 1.4, 1.9 | none of 5 windows within the run | not seen |
+| New, before the last changes | 3 | 180 | 2,264 | 711 | 916 | 153 | 0.7, 4.3 | 5.3, 10.3 | up to 63 s behind, then whole |
+| The same, at 2.5 M saved | 5 | 123 | 1,889 | 735 | 457 | 157 | 10.5, 20.9 | up to 163 s | up to 203 s behind |
+| New | 5 | 78 | 1,752 | 760 | 512 | 79 and more | 3.9, 5.2 | 1.1, 5.3 | up to 83 s behind |
+
+The views' threads did not keep up in any line, so their figures are what they got, and not what they need. The last run went on through a kill, a pause of all for 65 s and a restart of all. Once the load had stopped and the views had caught up, every one that was asked had all 432,231,361 events of its 20 windows, and a replay confirmed the rows of a view by merchant, endpoint and status.
+
+What stands in the way, by these figures:
+
+- **The owners' threads take 500 ns more than in 0.6.0,** which under this load recorded nothing there. That is the built-in view, four objectives and five narrow views. It is the likeliest reason why results were later than 0.6.0's, though the runs differ in too much to say. Once one declared view must be replayed, all of them could leave that thread. That moves about 350 ns to the declared lane, and was not tried.
+- **The declared lane has one thread on a two-core node.** Sixteen groups put four on one of five nodes, whose thread then has 1,330 ns for an event. Seven wide views take 840 to 1,280, and decoding comes on top. Nearly half of that is cache misses, since their 15 MB are visited in turn for each 256 events. Longer runs for each view, or more groups, should help.
+- **A request id** takes about 730 ns on the owner's thread, which is over half a core there. That load was not run on a cluster, though the script has `--request-id`. Nor did its `--small` complete a run.
+
+With two views by merchant at 1.2 M events a second on three two-core nodes, which had put 0.6.0's objectives 40 to 60 s behind at 60% of the cores, they were not behind, at 28%.

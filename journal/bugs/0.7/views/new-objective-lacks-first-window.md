@@ -22,4 +22,4 @@ Defining takes two writes at the voters.
 
 ## Tests
 
-`FirstWindowTest`, and `ViewLagScenariosTest.anObjectiveThatIsWrittenSlowlyHasTheWindowThatItNamesFirst` and `aDefinitionThatThePublisherCannotSeeAtTheFirstLabelLosesNoWindow`. `ViewJudge` now demands every window from the one that a definition names.
+`FirstWindowTest` for the second write, and `ViewLagScenariosTest.anObjectiveThatIsWrittenSlowlyHasTheWindowThatItNamesFirst` and `aDefinitionThatThePublisherCannotSeeAtTheFirstLabelLosesNoWindow`. `ViewJudge` now demands every window from the one that a definition names.
