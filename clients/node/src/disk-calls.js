@@ -52,15 +52,15 @@ export function diskCalls(isChild) {
      * @type {(folder: string, prefix: string, user: number) => Promise<{name: string, user: number, timeMs: number, isHeld: boolean}[]>}
      */
     async survey(folder, prefix, user) {
-      const entries = [];
-      /** @type {Map<string, boolean>} */
+      /** @type {Map<string, Promise<boolean>>} */
       const held = new Map();
-      for (const name of (await calls.list(folder)).filter((one) => one.startsWith(prefix))) {
+      const names = (await calls.list(folder)).filter((name) => name.startsWith(prefix));
+      const entries = await Promise.all(names.map(async (name) => {
         const [stat, owner] = [await calls.stat(join(folder, name)), /^[^.]+\.[0-9a-f]{16}(?=$|@|\.lock$)/.exec(name)?.[0] ?? ""];
-        if (stat?.user === user && owner && !held.has(owner)) held.set(owner, await calls.isHeld(join(folder, `${owner}.lock`)));
-        if (stat) entries.push({ name, user: stat.user, timeMs: stat.timeMs, isHeld: held.get(owner) ?? false });
-      }
-      return entries;
+        if (stat?.user === user && owner && !held.has(owner)) held.set(owner, calls.isHeld(join(folder, `${owner}.lock`)));
+        return stat ? [{ name, user: stat.user, timeMs: stat.timeMs, isHeld: (await held.get(owner)) ?? false }] : [];
+      }));
+      return entries.flat();
     },
     /**
      * A process that is stopped accepts no connection, and the kernel lets only so many wait. That gives another error than these.

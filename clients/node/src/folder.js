@@ -29,6 +29,7 @@ export class Folder {
   #warn;
   /** @type {string | undefined} the path that its lock and its folder begin with, while it has them */
   #owner;
+  #lockedAs = currentUser();
   #isChecked = false;
   #wasDisturbed = false;
   /** @type {Set<string>} the other folders that the next sync must cover */
@@ -213,6 +214,7 @@ export class Folder {
       } catch (failure) {
         this.#warn("cannot use its spool", String(failure));
         if (failure instanceof FileGone || count >= tries) throw failure;
+        if (tries === Infinity && (await this.#leaveIfUserChanged())) throw new FileGone("their file is another user's", { cause: failure });
       }
       await sleep(RETRY_MS, undefined, { ref: false });
     }
@@ -225,6 +227,7 @@ export class Folder {
    */
   async #draft(name, data) {
     const write = () => this.disk.call("write", join(this.path, name), data);
+    await this.#leaveIfUserChanged();
     await this.#noteCluster();
     // Something else may have removed the folder.
     const written = this.exists() ? write().catch((failure) => (hasCode(failure, "ENOENT") ? this.make().then(write) : Promise.reject(failure))) : this.make().then(write);
@@ -260,6 +263,7 @@ export class Folder {
    * @param {string} [outOf]
    */
   async make(outOf) {
+    await this.#leaveIfUserChanged();
     if (this.#owner && !(await this.disk.call("stat", this.path))) await this.release();
     if (!this.#owner) {
       this.#owner = await this.#newLock();
@@ -284,7 +288,8 @@ export class Folder {
     for (let count = 0; ; count++) {
       try {
         const owner = this.#newOwner();
-        this.#users.set(currentUser(), await this.disk.call("lock", `${owner}.lock`, `${this.#newOwner()}.lock`));
+        this.#lockedAs = currentUser();
+        this.#users.set(this.#lockedAs, await this.disk.call("lock", `${owner}.lock`, `${this.#newOwner()}.lock`));
         return owner;
       } catch (failure) {
         // Another process may have come between. For a socket, Node reports a missing folder as a forbidden one.
@@ -317,9 +322,20 @@ export class Folder {
 
   /** Gives the folder up if it is empty. */
   async tidy() {
+    await this.#leaveIfUserChanged();
     if (!this.#owner) return;
     for (const file of this.#settled.splice(0)) await this.remove(file);
     await this.#noteCluster().then(() => this.disk.call("removeFolder", this.path)).then(() => this.release(), () => {});
+  }
+
+  /** The files stay for a process of the former user, so they count as taken, and memory does not send them too. */
+  async #leaveIfUserChanged() {
+    if (!this.#owner || this.#lockedAs === currentUser()) return false;
+    await this.release();
+    this.#wasDisturbed = true;
+    this.#changed = new Set([this.spool]);
+    this.path = this.#newOwner();
+    return true;
   }
 
   /** Leaves what is there to the next process. */

@@ -83,3 +83,36 @@ test("it gives up its rights with the application", { skip: process.geteuid?.() 
     console.log(fs.statSync(folder.path).uid, folder.user());`);
   assert.equal(printed.split("\n").at(-1), "65534 65534");
 });
+
+test("an application that changes its user while it has a file gets a new folder", { skip: process.geteuid?.() !== 0 }, async (t) => {
+  const { printed } = await run(t, `
+    fs.chownSync(spool, 65534, 65534);
+    const former = await write();
+    process.setuid(65534);
+    const file = await write();
+    await folder.sync();
+    const failure = await folder.read(former).catch((gone) => gone.constructor.name);
+    console.log(fs.statSync(folder.path).uid, (await folder.read(file)).events.length, failure, await folder.isUndisturbed());`);
+  assert.equal(printed.split("\n").at(-1), "65534 1 FileGone false");
+});
+
+test("a survey takes as many turns of the loop for sixteen workers as for one", async (t) => {
+  const { printed } = await run(t, `
+    const calls = diskCalls(false);
+    async function turnsFor(workers) {
+      const waiting = [];
+      const nextTurn = (value) => new Promise((resolve) => waiting.push(() => resolve(value)));
+      calls.list = () => nextTurn(Array.from({ length: workers }, (_, index) => "a." + String(index).padStart(16, "0")));
+      calls.stat = () => nextTurn({ user: 1, timeMs: 0 });
+      calls.isHeld = () => nextTurn(true);
+      let entries, turns = 0;
+      void calls.survey(spool, "a", 1).then((found) => (entries = found));
+      for (; !entries; turns++) {
+        for (const answer of waiting.splice(0)) answer();
+        await new Promise(setImmediate);
+      }
+      return turns + " for " + entries.filter((entry) => entry.isHeld).length;
+    }
+    console.log(await turnsFor(1), await turnsFor(16));`);
+  assert.equal(printed, "3 for 1 3 for 16");
+});

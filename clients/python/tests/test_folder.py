@@ -144,6 +144,22 @@ class FolderTest(unittest.TestCase):
             self.assertEqual(adopt(heir), [])
         self.assertEqual(adopt(heir), [file])
 
+    @unittest.skipUnless(os.geteuid() == 0, "only root can change its user")
+    def test_a_process_that_changes_its_user_while_it_has_a_file_gets_a_new_folder(self):
+        folder = self.folder()
+        former = folder.write(content(1), None)
+        os.chown(self.spool, 65534, 65534)
+        os.seteuid(65534)
+        try:
+            file = folder.write(content(2), None)
+            folder.sync()
+            self.assertEqual(folder.read(file).events[0][4], 2)
+            self.assertRaises(FileGone, folder.read, former)
+            self.assertFalse(folder.is_undisturbed())
+        finally:
+            os.seteuid(0)
+        self.assertEqual(adopt(self.folder()), [former])
+
     def test_the_check_leaves_nothing_behind(self):
         Folder(stem_of(self.spool / "a" / "b", "api-17"), 1, ClusterPin(None), mock.Mock()).check()
         self.assertEqual(os.listdir(self.spool), [])

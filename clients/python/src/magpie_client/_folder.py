@@ -49,6 +49,7 @@ class Folder:
         self._pin = pin
         self._log = log
         self._lock: Lock | None = None
+        self._locked_as = _user()
         self._is_checked = False
         self._was_disturbed = False
         # The other folders that the next sync must cover.
@@ -186,6 +187,8 @@ class Folder:
                 self._log.warn("cannot use its spool: %s", failure)
                 if count >= tries:
                     raise
+                if tries == math.inf and self._leave_if_user_changed():
+                    raise FileGone("their file is another user's") from failure
             time.sleep(_RETRY_S)
 
     def _draft(self, name: str, data: bytes) -> Path:
@@ -220,11 +223,13 @@ class Folder:
 
     def make(self, out_of: Path | None = None) -> None:
         """Unless it exists. To make it out of another folder takes no room on the disk."""
+        self._leave_if_user_changed()
         if self._lock and not self.path.is_dir():
             self.release()
         if not self._lock:
+            self._locked_as = _user()
             self._lock = self._new_lock()
-            self._users[_user()] = self._lock.user
+            self._users[self._locked_as] = self._lock.user
             self.path = self._with_cluster(self._lock.path.with_suffix(""))
             self._changed.add(self.stem.parent)
             try:
@@ -276,6 +281,7 @@ class Folder:
 
     def tidy(self) -> None:
         """Gives the folder up if it is empty."""
+        self._leave_if_user_changed()
         if self._lock:
             settled, self._settled = self._settled, []
             for file in settled:
@@ -291,6 +297,16 @@ class Folder:
         if self._lock:
             self._lock.release()
         self._lock = None
+
+    def _leave_if_user_changed(self) -> bool:
+        """The files stay for a process of the former user, so they count as taken, and memory does not send them too."""
+        if not self._lock or self._locked_as == _user():
+            return False
+        self.release()
+        self._was_disturbed = True
+        self._changed &= {self.stem.parent}
+        self.path = self._new_path()
+        return True
 
     def _new_path(self) -> Path:
         return Path(f"{self.stem}.{secrets.token_hex(8)}")
