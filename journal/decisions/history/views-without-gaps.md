@@ -85,6 +85,8 @@ What stands in the way, by these figures:
 
 - **The owners' threads take 500 ns more than in 0.6.0,** which under this load recorded nothing there. That is the built-in view, four objectives and five narrow views. It is the likeliest reason why results were later than 0.6.0's, though the runs differ in too much to say. Once one declared view must be replayed, all of them could leave that thread. That moves about 350 ns to the declared lane, and was not tried.
 - **The declared lane has one thread on a two-core node.** Sixteen groups put four on one of five nodes, whose thread then has 1,330 ns for an event. Seven wide views take 840 to 1,280, and decoding comes on top. Nearly half of that is cache misses, since their 15 MB are visited in turn for each 256 events. Longer runs for each view, or more groups, should help.
-- **A request id** takes about 730 ns on the owner's thread, which is over half a core there. That load was not run on a cluster, though the script has `--request-id`. Nor did its `--small` complete a run.
+- **A request id** takes about 730 ns on the owner's thread, which is over half a core there. That was not run at full rate.
+
+Three `small` nodes of one core took 20,000 events a second with request ids for 40 s, beside one that stored. No view lacked a window. Results came within 0.7 s, objectives 1.1 s later, and declared views within 5.3 s. The declared lane took 29,000 ns an event there, with no optimising compiler and two views in each pass.
 
 With two views by merchant at 1.2 M events a second on three two-core nodes, which had put 0.6.0's objectives 40 to 60 s behind at 60% of the cores, they were not behind, at 28%.
