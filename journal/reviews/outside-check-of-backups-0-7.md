@@ -33,3 +33,22 @@ It did not try restores on full disks, TLS, roles, a full temporary folder, heav
 
 None was deleted. `theCheckFindsDamageAndWrongCounts` moved to `ArchiveCheckTest`, and had become narrower: it no longer sought a wrong count in a window with a damaged file. That check and its expectation are back.
 The made-up cluster let all groups expire alike, and `ChainTest` asked only for whole hours. Each hid one of the finds, and both now show them.
+
+## A second check, of those fixes
+
+Another tester found that [a new archive excused events that expired after it began](../bugs/0.7/backups/export-excuses-expired-events.md), and by reading also lost ones. Both are fixed. The scripts of the four earlier finds no longer showed them.
+
+These small finds were each seen once, and are open:
+
+- Without `--from` and `--to`, `verify --archive` passes a copy of a day's folder under another valid date, whose rows a query counts twice.
+- It passes a copy of a file under a window beyond its group's end, and a ruined newest file whose manifest was deleted. It takes both for a running exporter's, whatever their age.
+- On a busy machine, a first export after one group's outage had all 200 events but exited with 1. Three groups had `expired` gaps from the first window on, and one had a second gap. The cause was not traced.
+
+These leads come from reading, and are open:
+
+- While one group has no rows for a window, the others' rows are not compared with the result. Once their events have expired, nothing checks them, and that is no fault.
+- A group that lags by less than half the retention is no fault, even if its next window has expired.
+
+It tried nothing new on backup and restore, nor S3 or a power loss.
+
+By its reading, `theCheckFindsDamageAndWrongCounts` has its five old expectations and a sixth, and `ChainTest.windowsThatWereDamagedAtTheBackupsBeginningStayLost` closes its hole. The made-up cluster's tests are stricter than before, but none let events expire after an archive had begun, which hid the new find. One does now.

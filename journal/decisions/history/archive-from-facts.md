@@ -24,7 +24,7 @@ The oldest events expire before their turn comes, so 0.6 began nine tenths of th
 | The first group's oldest, plus a quarter of the retention | My first fix. A tester showed that it drops a group's events after that group's outage, and more than a tenth after any outage. By reading, it also took an ordinary step for an outage. |
 | **Nine tenths in the steady state, and else the oldest of any group** | Chosen. The state is not steady if nothing has expired, if less than that is kept, or if more is kept than the steps explain. |
 
-In that case the other groups begin with a gap. `whole_from` says that it is only their late beginning, so it fails neither command. The `verify` of 0.6.0 does count it.
+In that case the other groups begin with a gap. `late_groups` says that it is only their late beginning, so it fails neither command. One bound for all groups [excused too much](../../bugs/0.7/backups/export-excuses-expired-events.md). The `verify` of 0.6.0 does count it.
 After an outage of under three eighths of the retention, the rule still leaves out that much more than a tenth. It names those windows.
 
 ## Memory

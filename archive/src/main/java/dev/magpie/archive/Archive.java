@@ -12,9 +12,11 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cluster's events in a store. Thread-safe, and any number of processes may write at once.
@@ -29,14 +31,20 @@ public final class Archive {
   /**
    * Whose events these are, and from which window on. It is written first.
    *
-   * @param wholeFrom see {@link Beginning}. It is 0 in an archive of 0.6
+   * @param lateGroups see {@link Beginning}. It is absent in an archive of 0.6
    */
   public record Origin(
-      int format, String clusterId, Layout layout, long firstWindow, long wholeFrom) {
-    /** Those of a file's gaps that are more than a late beginning of its group. */
+      int format,
+      String clusterId,
+      Layout layout,
+      long firstWindow,
+      @Nullable Map<Integer, Long> lateGroups) {
+    /** A file's gaps, but for those that had expired in its group when the archive began. */
     public List<Contents.Gap> gapsIn(Contents contents) {
+      long keptFrom =
+          lateGroups == null ? firstWindow : lateGroups.getOrDefault(contents.group(), firstWindow);
       return contents.missing().stream()
-          .filter(gap -> gap.from() > firstWindow || gap.to() >= wholeFrom)
+          .filter(gap -> gap.to() >= keptFrom || !gap.reason().equals(Contents.Gap.EXPIRED))
           .toList();
     }
 
@@ -90,7 +98,7 @@ public final class Archive {
       store.putIfAbsent(
           ORIGIN,
           Json.toBytes(
-              new Origin(FORMAT, clusterId, layout, beginning.window(), beginning.wholeFrom())));
+              new Origin(FORMAT, clusterId, layout, beginning.window(), beginning.lateGroups())));
     }
     Archive archive = open(store, clusterId, layout).orElseThrow(() -> lacks(store, ORIGIN));
     // Some S3 servers ignore the condition without a word.

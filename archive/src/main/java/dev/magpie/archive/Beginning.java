@@ -3,18 +3,26 @@ package dev.magpie.archive;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Gone;
 import java.io.IOException;
-import java.util.LongSummaryStatistics;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * Where a new archive begins. Each group's events expire by its own time served, so some groups may
  * keep older ones than others.
  *
- * @param wholeFrom before this window, a group's files begin wherever its events still do
+ * @param lateGroups by group, its oldest kept window, if that is later than the archive's first
  */
-public record Beginning(long window, long wholeFrom) {
+public record Beginning(long window, Map<Integer, Long> lateGroups) {
   public static Beginning at(long window) {
-    return new Beginning(window, window);
+    return new Beginning(window, Map.of());
+  }
+
+  private static Beginning at(long window, Map<Integer, Long> oldestKept) {
+    Map<Integer, Long> late = new TreeMap<>(oldestKept);
+    late.values().removeIf(oldest -> oldest <= window);
+    return new Beginning(window, late);
   }
 
   /**
@@ -29,12 +37,12 @@ public record Beginning(long window, long wholeFrom) {
     long latest = source.latest();
     long retained = settings.retentionMs() / settings.layout().windowMs();
     long usual = Math.max(first, latest - retained * 9 / 10);
-    LongSummaryStatistics kept = new LongSummaryStatistics();
+    Map<Integer, Long> kept = new TreeMap<>();
     for (int group = 0; group < settings.layout().groups(); group++) {
       try {
-        kept.accept(oldestKept(source, group, first, usual, latest));
+        kept.put(group, oldestKept(source, group, first, usual, latest));
       } catch (IOException failure) {
-        if (kept.getCount() == 0 && group == settings.layout().groups() - 1) {
+        if (kept.isEmpty() && group == settings.layout().groups() - 1) {
           throw failure;
         }
         warn.accept(
@@ -42,15 +50,16 @@ public record Beginning(long window, long wholeFrom) {
                 .formatted(group));
       }
     }
+    long oldest = Collections.min(kept.values());
     // Logs are trimmed in steps, and so outlive the retention by up to three eighths.
-    boolean hasBeenDown = kept.getMin() < latest - retained - retained * 3 / 8;
-    if (kept.getMin() >= usual || kept.getMin() == first || hasBeenDown) {
-      return new Beginning(kept.getMin(), Math.max(usual, kept.getMax()));
+    boolean hasBeenDown = oldest < latest - retained - retained * 3 / 8;
+    if (oldest >= usual || oldest == first || hasBeenDown) {
+      return at(oldest, kept);
     }
     warn.accept(
         "Windows %s to %s are about to expire, so a new archive begins after them unless --from names them."
-            .formatted(kept.getMin(), usual - 1));
-    return new Beginning(usual, Math.max(usual, kept.getMax()));
+            .formatted(oldest, usual - 1));
+    return at(usual, kept);
   }
 
   /** A window that a node calls gone without a reason may be lost, so it moves this no later. */

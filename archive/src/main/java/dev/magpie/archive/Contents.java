@@ -20,7 +20,9 @@ public record Contents(
     List<Long> notInResult) {
   public record Count(long window, long events) {}
 
-  public record Gap(long from, long to, String reason) {}
+  public record Gap(long from, long to, String reason) {
+    static final String EXPIRED = "expired";
+  }
 
   long eventsIn(long window) {
     return windows.stream().filter(it -> it.window() == window).mapToLong(Count::events).sum();

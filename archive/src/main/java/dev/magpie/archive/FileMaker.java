@@ -91,7 +91,8 @@ final class FileMaker {
 
   private Contents gap(long from, long limit, Source.Missing missing) throws InterruptedException {
     long to = search.lastGone(missing.why, from, limit);
-    String reason = missing.why == Gone.EXPIRED ? "expired" : String.valueOf(missing.getMessage());
+    String reason =
+        missing.why == Gone.EXPIRED ? Contents.Gap.EXPIRED : String.valueOf(missing.getMessage());
     return new Contents(
         group, from, to, 0, List.of(), List.of(new Contents.Gap(from, to, reason)), List.of());
   }

@@ -365,6 +365,34 @@ class ExporterTest extends Exports {
     assertThat(faultsIn(dir)).isEmpty();
   }
 
+  /** Both groups keep the same, or group 0 keeps less. Then group 1 loses two windows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void eventsThatExpireAfterTheArchiveBeganAreAGap(int lessInGroup0) throws Exception {
+    cluster.first = 0;
+    cluster.oldestKept = FIRST + lessInGroup0;
+    cluster.longerInGroup1 = lessInGroup0;
+    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, beginningWithRetentionOf(4));
+    cluster.longerInGroup1 = lessInGroup0 - 2L;
+
+    exportAll();
+
+    assertThat(gapsOf(1)).containsExactly(new Contents.Gap(FIRST, FIRST + 1, "expired"));
+    assertThat(faultsIn(dir)).anyMatch(fault -> fault.startsWith("group 1 lacks"));
+    assertThat(faultsIn(dir)).noneMatch(fault -> fault.startsWith("group 0 lacks"));
+  }
+
+  @Test
+  void aLostWindowIsAGapEvenBeforeItsGroupsLateBeginning() throws Exception {
+    Beginning late = new Beginning(FIRST, Map.of(0, FIRST + 5));
+    Archive.openOrBegin(new FolderStore(dir), "c1", LAYOUT, late);
+    cluster.lost.add(FIRST);
+
+    exportAll();
+
+    assertThat(faultsIn(dir)).contains("group 0 lacks window " + FIRST + ": an entry is lost");
+  }
+
   @Test
   void aLostWindowDoesNotMoveTheBeginning() throws Exception {
     cluster.lost.add(FIRST);
