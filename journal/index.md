@@ -12,6 +12,7 @@
 - [Clients for Python and Node](decisions/clients/python-and-node-clients.md): in force. Binary batches on one connection, dated by the cluster's time, with a session for each process. Later: They send form 6 in place of rows.
 - [The Java client as one jar](decisions/clients/shaded-client.md): in force. One shaded jar that needs only SLF4J, with a plain servlet filter.
 - [The spool in Python and Node](decisions/clients/spool-in-python-and-node.md): in force, but for the lease, the final dates and the limits; see the later entry. Both follow the Java client's design: one file for each batch, whose name is its state. This entry has what is their own.
+- [A lock that the kernel ends owns a spool's files](decisions/clients/spool-ownership.md): in force. It replaces the five-second lease of the first design. The design note has the names and the rules.
 - [A spool is one file for each batch, and the file's name is its state](decisions/clients/the-spool.md): in force, but for the lease and most of its limits, which locks replaced. All three clients copy unanswered events to a folder, and a group remembers their sessions for 25 hours. Python and Node have their own entry.
 
 ## decisions/code
@@ -52,9 +53,10 @@
 
 ## decisions/history
 
-- [The archive](decisions/history/archive.md): in force. A file is named by its group and first window and written only if absent, so no two files ever overlap. Parquet is written by parquet-java without Hadoop, and S3 is reached by AWS's SDK.
+- [The archive's beginning, gaps, memory and check](decisions/history/archive-from-facts.md): in force. An archive begins by the events that the groups keep, a gap needs a node's 410, windows and files lie on disk, and the check decodes every row.
+- [The archive](decisions/history/archive.md): partly overturned. A file is named by its group and first window and written only if absent, so no two files ever overlap. Later: gaps, the beginning, memory and the check and the client for S3 have changed.
 - [A backup compares what it has with what the cluster has](decisions/history/backup-by-comparing.md): in force. By the windows that its files cover, held against what the cluster has.
-- [Backups in a bucket](decisions/history/backup-to-s3.md): in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock.
+- [Backups in a bucket](decisions/history/backup-to-s3.md): in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock. Later: a name that was dropped is never used again.
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
 - [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): partly overturned. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both. Later: Verdicts go by each request's own time, and the best source answers.
 - [A range's doubt is worked out once](decisions/history/doubt-once.md): in force. `RangeDoubt` makes the facts of a range and of each step, and `RangeFacts` turns counts into bounds.
@@ -62,11 +64,14 @@
 - [An hour is read back before its windows expire](decisions/history/history-before-expiry.md): in force. Once its hour has been read back from the history, and stored again if it lacked windows.
 - [A year of history](decisions/history/history.md): partly overturned. A log of UTC hours and four longer periods, which expires 370 days after the results. Later: An hour can now be stored again.
 - [Late events in ranges](decisions/history/late-events.md): partly overturned. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time. Later: The doubt is worked out once, and covers more.
+- [What a cluster knows of its past travels with its backup](decisions/history/past-travels.md): in force. The manifest has the marks and the lost first windows of the cluster's own restore, and the next restore joins them to its own.
 - [Queries over the saved events](decisions/history/queries.md): in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index.
 - [A restore takes summaries that were made with other shards](decisions/history/restore-with-other-shards.md): in force.
 - [What the retention counts](decisions/history/retention.md): in force. Time served since a window was sealed and published, as stamped in the log.
 - [Rollups](decisions/history/rollup.md): partly overturned. Keep each window's root, and fold aligned blocks of 8. Later: Late events can change a range.
-- [Views in the server: asked for after the result, and never logged](decisions/history/views-in-the-server.md): in force. The publisher's question names the views, an owner's recorder is only a cache, and nothing happens before the first label.
+- [Calls to S3](decisions/history/s3-calls.md): in force. The SDK's Apache client makes them, and one loop of our own tries them again.
+- [Views in the server: asked for after the result, and never logged](decisions/history/views-in-the-server.md): in force, but for the one fold, its patience and its budget, which two lanes have replaced. The publisher's question names the views, an owner's recorder is only a cache, and nothing happens before the first label.
+- [Views without gaps: two lanes, no timer, and tables that bound themselves](decisions/history/views-without-gaps.md): in force. A view may be late or wide, but lacks a window only for a fact in a log.
 
 ## decisions/ingest
 
@@ -84,6 +89,7 @@
 - [Bounding the heap, and results of any size](decisions/ingest/heap-shares.md): in force. Shares of the heap, a charge for each batch, leases for replays, and chunks.
 - [The key, and how many shards share a log](decisions/ingest/key-and-groups.md): partly overturned. The merchant salted by the source; 16 shards to a log. Later: A log for each node is hardly cheaper.
 - [A batch that cannot hold its labels is refused](decisions/ingest/labels-are-data.md): in force. A good label or amount is never left out. A JSON batch that labels take over 2 MiB gets 413, and an export is cut into batches that fit.
+- [A tuple of labels is held as its bytes](decisions/ingest/labels-as-bytes.md): in force since 0.7.
 - [Labels and amounts: the way in and the way back](decisions/ingest/labels.md): in force. Every way in takes them, and a bad one never costs its event. Three listed labels in 2,000 combinations cost 1.0 byte.
 - [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
@@ -180,7 +186,7 @@
 - [Which tree for which summary](decisions/summaries/shape-policy.md): partly overturned. `kary:16` for counts, a chain for latency. Later: A cluster gains far less from it.
 - [Spread 1, 16 or 256](decisions/summaries/spread.md): in force. 16: as cheap as 256, and tighter.
 - [A tree for each summary, on a running cluster](decisions/summaries/trees-on-a-cluster.md): in force. Little. Flat is as good, and the policy stays for its bound on memory.
-- [Views: one summary for labels, amounts and objectives](decisions/summaries/views.md): in force. Count by combination, make rows at the seal, and bound tables, rows and units as the counter table does. Another entry says how the server uses it.
+- [Views: one summary for labels, amounts and objectives](decisions/summaries/views.md): in force, but for counting by combination, which a bounded recorder has replaced. Bound tables, rows and units as the counter table does. Another entry says how the server uses it.
 
 ## decisions/testing
 
@@ -217,6 +223,7 @@
 
 - [One closing rule](decisions/windows/closing-rule.md): in force. By one rule of five sentences. No deadline of a result cuts it short.
 - [`cut_short` follows from recorded facts](decisions/windows/cut-short-from-facts.md): in force. A window is marked when senders with over 1% of the recent events have not affirmed it, and nothing estimates a sender's habits.
+- [Doubt names the sources that caused it](decisions/windows/doubt-by-source.md): in force since 0.7.
 - [The rule for late events](decisions/windows/late-events.md): partly overturned. Into the oldest open window, and its receipt says so. Later: The grace is no longer given again after a takeover.
 - [Three more facts for `cut_short`](decisions/windows/late-senders-and-backlogs.md): in force. A missing number and redated events count against a sender without watermarks, and a stated backlog adds to any session's weight.
 - [A small sender that surges while it is missing](decisions/windows/small-senders-that-surge.md): partly overturned. The rule of 1% stays. A review found three of the four cases merely costly, and they mark windows now.
@@ -285,17 +292,25 @@
 - [Every change in version 0.3.0](reviews/changes-in-0-3.md): a review. Every change, with its new fields and files.
 - [What goes wrong elsewhere](reviews/complaints-about-other-systems.md): a review. Nine kinds of fault, each with the tests that rule it out here.
 - [The last outside checks of 0.5](reviews/last-outside-checks-0-5.md): a review. Their recorded runs, what held, what was seen and not traced, and what was not tried.
+- [An outside check of the answers of 0.7](reviews/outside-check-of-answers-0-7.md): done. It found five bugs and five small ones in the new bounds, and four checks that had become weaker.
+- [An outside check of the fixes to backup, restore and export](reviews/outside-check-of-backups-0-7.md): a record. A tester who did not write the fixes found four bugs in them, which are fixed. The fixes of those were checked only with its scripts.
 - [An outside check of form 6](reviews/outside-check-of-form-6.md): a review. Five runs with 7.5 million events, under kills, pauses and an upgrade, showed no lost or doubled event, no false bound, and no name in another token's list.
+- [An outside check of inputs and memory, for 0.7](reviews/outside-check-of-inputs-0-7.md): its three finds are fixed. The small finds and leads below say which remain.
 - [An outside check of marks, late events and spans](reviews/outside-check-of-marks-0-6.md): a review. A tester who wrote none of the code found six faults in a build shortly before 0.6.0 (c22a1f74), and no lost event.
 - [An outside check of the promises of 0.6](reviews/outside-check-of-promises-0-6.md): a review. Four runs with 31 faults and 8.4 million events showed no lost or doubled event, no false bound and no changed result, and deliberate changes of 0.6 explain every complaint of the checker.
 - [The outside check of release 0.6.0](reviews/outside-check-of-release-0-6.md): a review. No run lost or doubled a saved event, or broke a bound. One wrong report was found and fixed, one load that 0.5.0 took is now refused, and a day's breakdown just misses its goal.
 - [An outside check of snapshots and views](reviews/outside-check-of-snapshots-and-views.md): a review, and only half done. No event was lost and no count was wrong in the two runs that ended. One short window could go unmarked, which is fixed. Two drills have no verdict.
+- [An outside check of the spools of 0.7](reviews/outside-check-of-spools-0-7.md): done. It found six regressions, which are fixed. Its six scripts were run again on the fixes, and none showed its bug.
+- [An outside check of the record under faults, after the first fixes of 0.7](reviews/outside-check-of-the-record-0-7.md): done. It found no new bug, and one wrong answer of 0.6.0 that was still there.
+- [An outside check of the new views](reviews/outside-check-of-views-0-7.md): its three bugs are fixed, and two limits stay open.
+- [Three outside checks of 0.6.0, and one of the first fixes](reviews/outside-checks-at-the-start-of-0-7.md): done. They found 14 bugs, and all are fixed. None lost or doubled an event that had a receipt. The leads below are still open.
 - [An outside test of labels](reviews/outside-test-of-labels.md): a review. Someone who built none of it worked from the guide. Both goals were met, no bound or verdict was false, and two faults were fixed.
 - [An independent review of the last changes of 0.4.0](reviews/review-of-0-4.md): a review. Reading found no loss. Nine scenarios or checks demand less.
 - [Review of form 6, pinned counts and late owners](reviews/review-of-form-6-and-late-owners.md): a review. It found no loss of saved data. Some checks had been eased, and four cases that were terms of the guarantees are merely costly.
 - [A third review of the changed tests, promises and proofs](reviews/review-of-later-tests-0-5.md): a review. Two tests had been eased, and were restored. One proof holds only for four machines.
 - [A review of the tests that 0.5 replaced](reviews/review-of-replaced-tests-0-5.md): a review. Most were. It names the others, and what was done about them.
 - [Review of the tests that 0.6 replaced](reviews/review-of-replaced-tests-0-6.md): a review. Three checks had been eased and several scenarios lost, and they are restored; five terms claimed more than is true; 0.5.0 reads the stored baseline rightly.
+- [A review of the tests that were replaced for the answers, the views and one takeover](reviews/review-of-replaced-tests-0-7.md): done, with four weaker checks that are still open. Someone who had written none of these read them against 2f110f7e. Only the audit's self-tests were run.
 - [A second reader's check of replaced tests and of the voters' proofs](reviews/review-of-tests-and-proofs-0-5.md): a review. Eight checks had been eased, and were tightened again. Several proofs leave a fix to try.
 - [Are the tests that changed with the closing rule as strict as before?](reviews/review-of-the-closing-rule-tests.md): a review. Most are, or a ruling covers them. Seven lost cases are back. The test of a longer grace is weaker, and hid that a deleted rule was needed.
 - [A fourth review of the changed tests](reviews/review-of-the-last-tests-0-5.md): a review. A few had been eased, and have their strict forms as expected failures. It lists the bugs that lack one.
@@ -1060,11 +1075,16 @@
 
 ## bugs/0.7/answers
 
+- [Two misdated batches in one window left every later objective unproven](bugs/0.7/answers/absurd-time-stretches-early-span.md)
 - [A breakdown's amounts had no room for late events, and only some had room in their counts](bugs/0.7/answers/amounts-omit-late-events.md)
 - [A backlog from an earlier period turned an objective's verdict, both ways](bugs/0.7/answers/backlog-turns-verdict.md)
 - [A breakdown that began before its view ignored the view](bugs/0.7/answers/breakdown-ignores-view.md)
 - [`dated=event` left out a fast sender's events, and called the answer complete](bugs/0.7/answers/dated-query-omits-early-events.md)
+- [Early events in a partial window gave a false `met`](bugs/0.7/answers/early-events-in-partial-window.md)
+- [`complete_only` passed a view's answer that lacked five sixths of its events](bugs/0.7/answers/filtered-view-passes-with-late-events.md)
+- [A finding said that half of a window's requests had failed, when none had](bugs/0.7/answers/finding-states-old-figure.md)
 - [Queries called kept events expired once their results had expired](bugs/0.7/answers/kept-events-called-expired.md)
+- [An objective was `met` although its range had sampled spans, if they came late](bugs/0.7/answers/late-sampled-spans-leave-met.md)
 - [A view with over 100 listed merchants could not be read](bugs/0.7/answers/listed-view-unreadable.md)
 - [For two seconds after a restore, ranges lacked its marks](bugs/0.7/answers/marks-unknown-after-restore.md)
 - [`complete_only` passed a merchant's history that lacked five sixths of its events](bugs/0.7/answers/merchant-passes-with-unnamed-late-events.md)
@@ -1076,8 +1096,26 @@
 - [A series from a wide view gave 48 failures for 4,000, as an exact number](bugs/0.7/answers/series-hides-failures.md)
 - [A series with `where` listed shards as missing whose events it had counted](bugs/0.7/answers/series-lists-counted-shards.md)
 - [`magpie breakdown` printed a p99 of 1 ms for a true 5 s](bugs/0.7/answers/table-omits-bounds.md)
+- [A series from a view gave 200 failures for 100 requests, as an exact number](bugs/0.7/answers/view-series-hides-doubtful-spans.md)
 - [An older, wide view answered in place of the exact one](bugs/0.7/answers/wide-view-hides-exact-one.md)
 - [A node that woke from a pause called a missed objective `met`](bugs/0.7/answers/woken-node-says-met.md)
+
+## bugs/0.7/backups
+
+- [A download that broke off was called damage](bugs/0.7/backups/cut-download-called-damage.md)
+- [A first export began with the oldest result, and not with the oldest events](bugs/0.7/backups/export-begins-by-results.md)
+- [After an outage, a new archive excused events that expired after it began](bugs/0.7/backups/export-excuses-expired-events.md)
+- [A follower failed at its start, and a second run hid a gap](bugs/0.7/backups/export-start-and-rerun.md)
+- [A restore that did not fit left the cluster full for good](bugs/0.7/backups/failed-restore-fills-disks.md)
+- [An exporter wrote gaps by a message's last words, and crawled through empty windows](bugs/0.7/backups/gap-from-words.md)
+- [One sender's request id made every export run out of memory](bugs/0.7/backups/id-label-stops-export.md)
+- [An entry that was lost in mid-window stalled its group's export](bugs/0.7/backups/lost-entry-stalls-export.md)
+- [Failures of S3 that pass ended a command, and roles did not work](bugs/0.7/backups/passing-s3-failures-end-commands.md)
+- [A paused backup could delete a file that a later run had listed](bugs/0.7/backups/paused-run-deletes-listed-file.md)
+- [A restore shortened an objective's period, if one followed the guide](bugs/0.7/backups/restore-shortens-objective.md)
+- [A second restore turned marked windows into complete ones](bugs/0.7/backups/second-restore-drops-marks.md)
+- [Over TLS, an upload that stalled was never given up](bugs/0.7/backups/stalled-upload-hangs.md)
+- [`verify --archive` passed files whose rows were wrong](bugs/0.7/backups/verify-reads-no-rows.md)
 
 ## bugs/0.7/clients
 
@@ -1090,6 +1128,7 @@
 - [Java never sent its spool where folders cannot be synced](bugs/0.7/clients/java-spool-needs-folder-sync.md)
 - [In Node, one absurd time took the labels and amounts from its batch](bugs/0.7/clients/node-far-time-strips-labels.md)
 - [A slow disk and a kill lost a spooled batch](bugs/0.7/clients/number-settled-before-its-file.md)
+- [Six regressions of the spool's locks](bugs/0.7/clients/regressions-of-the-locks.md)
 - [Replacing all ingest nodes cut running clients off for good](bugs/0.7/clients/replaced-nodes-strand-clients.md)
 - [Four small faults of the clients](bugs/0.7/clients/small-misreads-in-clients.md)
 - [A spool gave its events to another cluster, or another user](bugs/0.7/clients/spool-crosses-clusters-and-users.md)
@@ -1101,8 +1140,23 @@
 - [A worker that stalled for five seconds lost spooled events](bugs/0.7/clients/stalled-worker-loses-its-files.md)
 - [`402.0` and `402` were two values of a label](bugs/0.7/clients/whole-float-splits-a-label.md)
 
+## bugs/0.7/history
+
+- [A few readers of one breakdown ended a small node](bugs/0.7/history/breakdown-ends-small-node.md)
+- [One reader of a view's series ended a node](bugs/0.7/history/series-ends-node.md)
+
+## bugs/0.7/ingest
+
+- [One source over 4,000 regions got 429 sooner than from 0.5.0](bugs/0.7/ingest/cells-charged-for-every-window.md)
+- [Three allowed batches ended small nodes](bugs/0.7/ingest/labels-end-small-nodes.md)
+- [One valid batch made its group begin 150 terms a minute](bugs/0.7/ingest/large-batch-ends-terms.md)
+- [What a node relayed for others had no share of its heap](bugs/0.7/ingest/relay-has-no-share.md)
+- [A sender could flag its events as sampled or doubtful spans](bugs/0.7/ingest/sender-sets-span-flags.md)
+- [A small standby fetched snapshots that it could not hold](bugs/0.7/ingest/standby-fetches-what-it-cannot-hold.md)
+
 ## bugs/0.7/operations
 
+- [A misspelt `where` made a view of all traffic](bugs/0.7/operations/definitions-read-loosely.md)
 - [`setup` silently made new secrets for a fleet that had some](bugs/0.7/operations/setup-replaces-secrets.md)
 
 ## bugs/0.7/spans
@@ -1110,34 +1164,59 @@
 - [Nested spans without flags, in separate exports, both counted as sure](bugs/0.7/spans/split-pairs-counted-as-sure.md)
 - [A request whose nested spans straddled the upgrade from 0.5.0 counted twice](bugs/0.7/spans/straddling-request-counts-twice.md)
 
+## bugs/0.7/spools
+
+- [Busy Node workers without their process for the disk lost older events](bugs/0.7/spools/node-fallback-loses-older-events.md)
+- [A Node service that dropped root never spooled again](bugs/0.7/spools/node-setuid-ends-spool.md)
+- [A Python service that dropped root never spooled again](bugs/0.7/spools/python-setuid-ends-spool.md)
+
+## bugs/0.7/views
+
+- [An objective's counters skipped the windows that were folded late](bugs/0.7/views/counters-skip-late-windows.md)
+- [An objective that was set just before a window's end lacked that window](bugs/0.7/views/new-objective-lacks-first-window.md)
+- [Views by merchant, or a request id, put every objective ever further behind](bugs/0.7/views/objectives-wait-for-wide-views.md)
+- [On a slow link, a wide window was sent again and again](bugs/0.7/views/slow-link-stalls-fold.md)
+- [A node with a smaller heap gave wider answers from views, or none](bugs/0.7/views/smaller-readers.md)
+- [After a minute's delay, views gave up that window and the later ones](bugs/0.7/views/timer-gives-windows-up.md)
+- [Events without any of a view's keys took one of its rows](bugs/0.7/views/unlabelled-events-take-a-row.md)
+- [Wide views made objectives and all other views lose their windows](bugs/0.7/views/wide-views-erase-objectives.md)
+
 ## bugs/0.7/windows
 
 - [In a group with many live sessions, a large sender's loss left windows unmarked](bugs/0.7/windows/crowded-group-drops-marks.md)
 - [A window lacked what a sender with a fast clock had dropped, and passed as complete](bugs/0.7/windows/fast-sender-drops-unmarked.md)
+- [One false backlog or sampled span made another team's objective unproven](bugs/0.7/windows/one-sender-spoils-others-objective.md)
+- [An objective on one source was `met` over an outage of every node](bugs/0.7/windows/source-cleared-of-an-outage.md)
 - [A takeover forgot the events that broke a watermark](bugs/0.7/windows/takeover-forgets-broken-watermarks.md)
 
 ## bugs/open
 
 - [A new cluster kept three copies until enough of its machines had joined](bugs/open/absent-founder-three-copies.md)
 - [After a suspension of all machines the time is behind for five minutes](bugs/open/all-machines-suspended.md)
+- [A restore cannot split the hour that two busy clusters share, a day later](bugs/open/busy-shared-hour.md)
 - [A step of one voter's clock just before another is lost stops the metadata](bugs/open/clock-step-beside-crash.md)
 - [R's `1.5e+07` is refused in CSV](bugs/open/csv-round-number-refused.md)
 - [A failed write beside a lost voter needed an operator](bugs/open/failed-write-beside-lost-voter.md)
 - [A zone that lost packets before it died stopped logs](bugs/open/failing-zone-stops-logs.md)
+- [A false backlog marks a minute of windows](bugs/open/false-backlog-marks-windows.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bugs/open/fast-clock-with-a-voter-down.md)
 - [With nearly half of its memory full, a group refused a backlog and made no room](bugs/open/full-memory-stalls-backlog.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bugs/open/half-away-stops-idle-logs.md)
 - [A few heavy sources of spans could lock out the light ones](bugs/open/heavy-exporters-lock-out-light-ones.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bugs/open/hung-thread-holds-batches.md)
+- [A verdict leaves out late events whose window has no result yet](bugs/open/late-events-before-their-result.md)
 - [After a crash of all, a log waits for a member that stays away](bugs/open/log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bugs/open/log-waits-for-non-members.md)
 - [After an outage of days, results take minutes to catch up](bugs/open/long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bugs/open/long-split-redates.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bugs/open/loss-before-election.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bugs/open/lost-range-needs-quorum.md)
+- [A narrow declared view is as late as the widest](bugs/open/narrow-view-waits-for-wide.md)
 - [One old disk beside a voter that was long away can need an operator](bugs/open/old-disk-looks-like-drill.md)
+- [A breakdown lists windows as missing that another source has](bugs/open/one-source-for-a-whole-range.md)
 - [A pause of one voter just as another is lost needs an operator](bugs/open/pause-beside-lost-voter.md)
 - [New ports for all voters could not be rolled out](bugs/open/port-change-strands-voter.md)
+- [A region's change repeats an earlier window's figure](bugs/open/region-change-repeats-figure.md)
 - [Seals and results could use up the reserve](bugs/open/reserve-used-up.md)
 - [Some scenarios pass only with their own random numbers](bugs/open/scenarios-depend-on-their-seed.md)
 - [When folds become slow on every node, the logs go round once](bugs/open/slow-folds-go-round-once.md)
@@ -1149,6 +1228,7 @@
 - [One token's holder could stop or displace another's](bugs/open/token-displaces-others.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bugs/open/unknown-region-holds-up-client.md)
 - [Erased founders that the cluster does not reach found another](bugs/open/unreached-founders-refound.md)
+- [Later windows' views wait for a group that stays away](bugs/open/views-wait-for-absent-group.md)
 
 ## bugs/terms
 

@@ -176,7 +176,7 @@ That wait is three quarters of the outage, as the closing rule says. A rule that
 | Test | Senders | Demands | With 80 seeds |
 |---|---|---|---|
 | The old name | retry within 200 ms and stay with their node, as clients do | 3 s, now with six seeds | the slowest result took 2,583 ms |
-| `soItIsBesideSendersThatRetrySlowly` | as before, with the same seeds | every log has an heir within 2 s. A result takes 3 s, or 1 s after its window's last event if that is later, and never over 6 s | one seed had results over 3 s. The slowest heir of all 160 runs took 1,220 ms |
+| `soItIsBesideSendersThatRetrySlowly` | as before, with the same seeds | every log has an heir within 2 s, and from then on live nodes give each receipt within 500 ms. A result takes 3 s, or 1 s after its window's last event if that is later, and never over 6 s | one seed had results over 3 s. The slowest heir of all 160 runs took 1,220 ms |
 
 `Failover.aSplitOfThePeerNetworkMovesOnly...` failed once with its third seed, after 3,299 ms of 3,000. It fails with 3 of 24 salts on 0.6.0, and with 2 of 24 on the new code.
 The rule holds a window for 3 s beyond the grace for a sender that tries the other side of the split. Later changes shifted the numbers, and the unchanged test passes again. **That fixes nothing.**

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,6 +31,9 @@ final class Source {
   private static final long LAG_MS = 100;
 
   private static final int SHORT_ROW_BYTES = 32;
+
+  /** Hears of each try of a batch without a receipt. What it returns runs at that try's receipt. */
+  Function<Host, Runnable> onTry = asked -> () -> {};
 
   private final Scheduler scheduler;
   private final Model model;
@@ -264,12 +268,14 @@ final class Source {
     boolean someWasSaved = Arrays.stream(batch.windows()).anyMatch(w -> w != Model.UNSAVED);
     boolean isNew = unanswered.getOrDefault(sequence, -1L) == scheduler.nowMs();
     Host asked = staysWithItsNode && isNew ? node : scheduler.pick(hosts);
+    Runnable onReceipt = unanswered.containsKey(sequence) ? onTry.apply(asked) : () -> {};
     calls.ask(
         asked,
         core ->
             Port.save(asked, core, bytes, waitsWhileHeld ? Credits.NO_DEADLINE : Port.PATIENCE_MS),
         receipt -> {
           node = asked;
+          onReceipt.run();
           received(batch, receipt, wasSaved);
         },
         refusal -> refused(batch, refusal, someWasSaved));
