@@ -55,5 +55,8 @@ public final class Version {
   /** Seals, parts and summaries say which sources were behind, and which were sampled. */
   public static final int BLAME_SINCE = 12;
 
+  /** As many machines stand by for an owner as it has logs. All nodes must form the same lines. */
+  public static final int WIDE_LINES_SINCE = 12;
+
   private Version() {}
 }

@@ -58,7 +58,8 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             () -> choice.get().allThree(),
             LogSettings.SEGMENT_BYTES,
             log -> segmentAge(config, log),
-            log -> Placement.nextOwnerOf(log, metadata.directory().view(), names));
+            log ->
+                Placement.nextOwnerOf(log, metadata.directory().view(), names, metadata.format()));
     LedgerLogStore logs =
         LedgerLogStore.embedded(
             config.id(),

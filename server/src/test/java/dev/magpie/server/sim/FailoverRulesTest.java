@@ -503,9 +503,9 @@ class FailoverRulesTest {
         new Rule(
             "an heir takes only so many logs",
             "LateOwner.theLastPromptNodes",
-            LIMIT,
-            "nodes - Math.max(1, nodes / 4)",
-            "1"),
+            "failover/placement/Placement",
+            "Math.min(meanOf(Member::id) + 1, ceilDiv(logCount, nodes - Math.max(1, nodes / 4)))",
+            "logCount"),
         new Rule(
             "the link is part of a batch's wait",
             "LateOwner.aSlowLink",

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Readiness;
-import dev.magpie.server.failover.placement.Placement;
 import dev.magpie.server.failover.takeover.FailoverController.Cause;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -817,9 +816,7 @@ class FailoverScenariosTest {
   }
 
   static Host standby(Simulation world, String log, int rank) {
-    Placement placement =
-        new Placement(world.metadata.truth(), Context.logsOf(world.plan.layout()));
-    Member node = placement.standbysOf(log).get(rank);
+    Member node = world.placement().standbysOf(log).get(rank);
     return world.hosts.stream().filter(host -> host.id.equals(node.id())).findAny().orElseThrow();
   }
 }

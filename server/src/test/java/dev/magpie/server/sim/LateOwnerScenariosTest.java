@@ -468,7 +468,7 @@ class LateOwnerScenariosTest {
   }
 
   private static void assertStandsByForNothing(Simulation world, Host host) {
-    Placement plan = new Placement(world.metadata.truth(), Context.logsOf(world.plan.layout()));
+    Placement plan = world.placement();
     assertThat(Context.logsOf(world.plan.layout()))
         .noneMatch(log -> plan.nextOwnerOf(log).orElseThrow().id().equals(host.id));
   }

@@ -83,7 +83,9 @@ public final class LogLimit {
     this.judgedMs = loop.nowMs();
     follow(first);
     // Not in a crowd, where a share is one log at most, and every node would hear of the limit.
-    if (owned.isEmpty() && placement.view().owners().size() == logs.size() && share() > 1) {
+    if (owned.isEmpty()
+        && placement.view().owners().size() == logs.size()
+        && placement.share() > 1) {
       most = 0;
     }
   }
@@ -124,7 +126,7 @@ public final class LogLimit {
 
   /** Likewise from a late owner. */
   public boolean canRelieve(int claims) {
-    return owned.size() + claims < mostOfAnHeir();
+    return owned.size() + claims < placement.mostOfAnHeir();
   }
 
   /** This node is about to take the log from a late owner. */
@@ -156,7 +158,7 @@ public final class LogLimit {
     // Results that come in a burst show no room.
     if (resultIsNew && loop.nowMs() - judgedMs >= context.layout().windowMs() / 2) {
       judgedMs = loop.nowMs();
-      boolean gainsOne = wasLate && !owned.isEmpty() && owned.size() < share();
+      boolean gainsOne = wasLate && !owned.isEmpty() && owned.size() < placement.share();
       if (lateness.endTrial(gainsOne ? 1 + 1.0 / owned.size() : 1) && (ready || wasOnlyAway())) {
         proven = owned.size();
         if (!isResting()) {
@@ -187,7 +189,7 @@ public final class LogLimit {
     return lateness.takers().stream()
         // A leader of the voters without logs is kept so, or its failure would take twice as long.
         .filter(node -> placement.logsOf(node) > 0 || node.availability() != Availability.LEADING)
-        .filter(node -> logsWithGifts(node) < mostOfAnHeir())
+        .filter(node -> logsWithGifts(node) < placement.mostOfAnHeir())
         .min(
             Comparator.comparingInt(this::logsWithGifts)
                 .thenComparing(node -> !next.equals(Optional.of(node))));
@@ -195,12 +197,6 @@ public final class LogLimit {
 
   private int logsWithGifts(Member node) {
     return placement.logsOf(node) + Collections.frequency(surplus.values(), node);
-  }
-
-  /** A share if a quarter of the nodes were gone. With more, the last takers would get all logs. */
-  private int mostOfAnHeir() {
-    int nodes = placement.candidates().size();
-    return 1 + (logs.size() - 1) / Math.max(1, nodes - Math.max(1, nodes / 4));
   }
 
   /**
@@ -262,7 +258,7 @@ public final class LogLimit {
                     log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
     if (most != null && !awaitsLogs) {
       int more = wasLate || most == 0 ? most + 1 : 2 * most;
-      most = most < share() && !wasOnlyAway() ? Math.min(share(), more) : null;
+      most = most < placement.share() && !wasOnlyAway() ? Math.min(placement.share(), more) : null;
       wasLate &= most != null;
       raisedSinceCut = true;
       LOG.info("This node has room, and takes {} of the logs", most == null ? "its share" : most);
@@ -271,9 +267,5 @@ public final class LogLimit {
 
   private long pauseMs() {
     return firstPauseMs << doublings;
-  }
-
-  private int share() {
-    return 1 + (logs.size() - 1) / Math.max(1, placement.candidates().size());
   }
 }

@@ -2,6 +2,9 @@ package dev.magpie.server.failover.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.MachineRing;
@@ -15,17 +18,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Lines up each log's standbys, on the machines next to its owner's in the {@link MachineRing}. */
+/**
+ * Lines up each log's standbys, on the machines next to its owner's in the {@link MachineRing}. The
+ * more logs a machine has, the more of them stand by, so that each inherits one.
+ */
 final class StandbyLines {
   private static final int STANDBYS = 3;
 
   /** One node that had to take everything would be slower than two of which one is unready. */
   private static final int LEAST_READY = 2;
 
+  /** Each costs a link for the heartbeats and the copies. */
+  private static final int MOST_HEIRS = 12;
+
   private final ClusterView view;
+  // The mean number of a machine's logs, rounded up.
+  private final int mean;
+  private final boolean wide;
   private final MachineRing ring;
   private final boolean zoned;
   private final Map<String, List<Member>> candidatesByMachine;
@@ -33,8 +46,10 @@ final class StandbyLines {
   private final Map<String, Integer> nodeLoads = new HashMap<>();
   private final Map<String, List<Member>> lines = new HashMap<>();
 
-  private StandbyLines(ClusterView view, List<Member> candidates) {
+  private StandbyLines(ClusterView view, List<Member> candidates, int mean, int format) {
     this.view = view;
+    this.mean = mean;
+    this.wide = format >= Version.WIDE_LINES_SINCE;
     this.ring = new MachineRing(view);
     this.zoned = ring.machines().stream().map(Machine::zone).distinct().count() > 1;
     this.candidatesByMachine = candidates.stream().collect(Collectors.groupingBy(Member::machine));
@@ -42,8 +57,8 @@ final class StandbyLines {
 
   /** For each log that has an owner, its standbys in the order in which they would take over. */
   static Map<String, List<Member>> of(
-      ClusterView view, List<Member> candidates, List<String> logs) {
-    StandbyLines plan = new StandbyLines(view, candidates);
+      ClusterView view, List<Member> candidates, List<String> logs, int mean, int format) {
+    StandbyLines plan = new StandbyLines(view, candidates, mean, format);
     Map<String, List<String>> logsByMachine = new HashMap<>();
     for (String log : logs) {
       Member owner = view.ownerOf(log);
@@ -59,11 +74,15 @@ final class StandbyLines {
 
   /**
    * One machine's logs are dealt out to its partners in turn, the least loaded first, so that the
-   * replays after its death are shared. A claim that follows this order leaves the rest as they
-   * were.
+   * work after its death is shared. A partner that would end more than one above the mean misses
+   * its turns.
    */
   private void lineUp(List<String> logs) {
-    List<List<Member>> partners = partnersOf(requireNonNull(view.ownerOf(logs.get(0))));
+    int heirs = wide ? Math.min(logs.size(), MOST_HEIRS) : 0;
+    List<List<Member>> partners =
+        partnersOf(
+            requireNonNull(view.ownerOf(logs.get(0))), Math.max(MachineRing.PARTNERS, heirs));
+    Multiset<String> dealt = HashMultiset.create();
     for (String log : logs) {
       List<Member> line = lineOf(requireNonNull(view.ownerOf(log)), partners);
       lines.put(log, line);
@@ -71,9 +90,27 @@ final class StandbyLines {
         line.forEach(standby -> moveToEnd(nodes, standby));
         if (!line.isEmpty() && nodes.contains(line.get(0))) {
           moveToEnd(partners, nodes);
+          dealt.add(line.get(0).machine());
         }
       }
+      if (wide) {
+        partners.sort(leastBurdenedFirst(dealt));
+      }
     }
+  }
+
+  /** A log that has just come counts twice, since it brings a backlog and all its clients. */
+  private Comparator<List<Member>> leastBurdenedFirst(Multiset<String> dealt) {
+    ToIntFunction<List<Member>> inherited = nodes -> dealt.count(nodes.get(0).machine());
+    // That an unready machine has few logs does not mean that it has room.
+    ToIntFunction<List<Member>> all =
+        nodes ->
+            inherited.applyAsInt(nodes)
+                + (nodes.stream().allMatch(StandbyLines::isUnready)
+                    ? Collections.max(machineLoads.values())
+                    : loadOf(nodes.get(0).machine()));
+    return Comparator.comparingInt((List<Member> nodes) -> Math.max(mean, all.applyAsInt(nodes)))
+        .thenComparingInt(nodes -> all.applyAsInt(nodes) + inherited.applyAsInt(nodes));
   }
 
   private static <T> void moveToEnd(List<T> list, T item) {
@@ -101,37 +138,44 @@ final class StandbyLines {
 
   /**
    * The candidates of the owner's machine, of the nearest others, and of the nearest in other
-   * zones, by machine. With three zones or more, the last two are the same. Machines with a limit
-   * stand by last, so further ones share a dead owner's logs in their place.
+   * zones, by machine. With three zones or more, the last two are the same. Further ones stand in
+   * for those that have a limit, or more than the mean already.
    */
-  private List<List<Member>> partnersOf(Member owner) {
+  private List<List<Member>> partnersOf(Member owner, int reach) {
     String zone = Objects.toString(owner.zone(), "");
+    Predicate<Machine> elsewhere = other -> !zoned || !other.zone().equals(zone);
     return Stream.of(
             Stream.of(owner.machine()).filter(candidatesByMachine::containsKey),
-            nearest(owner, any -> true),
-            nearest(owner, other -> hasNoLimit(other.name())),
-            nearest(owner, other -> !zoned || !other.zone().equals(zone)))
+            nearest(owner, reach, any -> true),
+            nearest(owner, reach, other -> hasRoom(other.name())),
+            nearest(owner, reach, elsewhere),
+            nearest(owner, reach, elsewhere.and(other -> !wide || hasRoom(other.name()))))
         .flatMap(names -> names)
         .distinct()
         .sorted(
-            Comparator.comparingInt((String name) -> machineLoads.getOrDefault(name, 0))
+            Comparator.comparingInt(this::loadOf)
                 .thenComparingInt(name -> ring.steps(owner.machine(), name)))
         .map(this::candidatesOn)
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private Stream<String> nearest(Member owner, Predicate<Machine> fits) {
+  private Stream<String> nearest(Member owner, int reach, Predicate<Machine> fits) {
     return ring.outwardFrom(owner.machine())
         .skip(1)
         .filter(fits)
         .map(Machine::name)
         .filter(candidatesByMachine::containsKey)
-        .limit(MachineRing.PARTNERS);
+        .limit(reach);
   }
 
-  private boolean hasNoLimit(String machine) {
-    return candidatesByMachine.getOrDefault(machine, List.of()).stream()
-        .anyMatch(node -> node.mostLogs() == null);
+  private int loadOf(String machine) {
+    return machineLoads.getOrDefault(machine, 0);
+  }
+
+  private boolean hasRoom(String machine) {
+    return (!wide || loadOf(machine) <= mean)
+        && candidatesByMachine.getOrDefault(machine, List.of()).stream()
+            .anyMatch(node -> node.mostLogs() == null);
   }
 
   /** The least loaded first. */

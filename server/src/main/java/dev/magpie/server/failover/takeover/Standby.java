@@ -1,11 +1,13 @@
 package dev.magpie.server.failover.takeover;
 
+import com.google.common.collect.Iterables;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Readiness;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.runtime.Loop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class Standby {
   private final long sinceMs;
   private final double followsFrom;
   private int rank;
+  private Member first;
   private @Nullable DurableMark mark;
   private boolean lacksMemory;
   // When this node was last found unable to take the log over.
@@ -74,7 +77,7 @@ final class Standby {
       String log,
       long epoch,
       Member owner,
-      int rank) {
+      List<Member> line) {
     this.context = context;
     this.loop = loop;
     this.settings = settings;
@@ -84,23 +87,36 @@ final class Standby {
     this.epoch = epoch;
     this.owner = owner;
     this.sinceMs = loop.nowMs();
-    this.rank = rank;
+    this.rank = placeIn(line, context);
+    this.first = line.get(0);
     this.followsFrom = 1 - LEAST_LEAD - LEAD_STEP * Math.floorMod(log.hashCode(), LEADS);
   }
 
   /**
-   * Takes this place in line, where -1 is none, and tells whether it is still in line. Each claim
-   * changes the loads by which the line was chosen, so the line stands still while the owner lags.
-   * Just after a claim the nodes' views differ, and each could leave the first place to another. So
-   * a standby only moves forward then: of two that are first, only one can win its claim.
+   * Takes its place in this line, and tells whether it still has one. Each claim changes the loads
+   * by which the line was chosen, so the line stands still while the owner lags. Just after a claim
+   * the nodes' views differ, and each could leave the first place to another. So a standby only
+   * moves forward then: of two that are first, only one can win its claim.
    */
-  boolean moveTo(int place) {
+  boolean moveTo(List<Member> line) {
     if (lagMs() < settings.timeoutMs() / 2) {
+      int place = placeIn(line, context);
+      first = line.isEmpty() ? first : line.get(0);
       boolean viewsHaveSettled = loop.nowMs() >= sinceMs + settings.timeoutMs();
       boolean forward = place >= 0 && place < rank;
       rank = viewsHaveSettled || forward ? place : rank;
     }
     return rank >= 0;
+  }
+
+  /** Or -1. */
+  static int placeIn(List<Member> line, Context context) {
+    return Iterables.indexOf(line, node -> node.id().equals(context.self()));
+  }
+
+  /** Who was first in line when the owner began to lag. */
+  Member first() {
+    return first;
   }
 
   boolean isFirst() {

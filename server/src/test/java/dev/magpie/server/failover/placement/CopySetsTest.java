@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.reflect.Reflection;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Copies;
@@ -53,7 +54,7 @@ class CopySetsTest {
       int machines, int zones, int mostLinks, int mostMet) {
     join("n", machines, zones, Role.SHARD, Role.STORAGE);
     ClusterView view = view();
-    Placement placement = new Placement(view, List.copyOf(owners.keySet()));
+    Placement placement = new Placement(view, List.copyOf(owners.keySet()), Version.FORMAT);
     int copies = Copies.among(members.values(), Copies.AUTO).copies();
     SetMultimap<String, String> links = HashMultimap.create();
     SetMultimap<String, String> met = HashMultimap.create();

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Guidance;
@@ -75,7 +76,7 @@ class PlacementTest {
             .map(log -> placement().standbysOf(log).get(0).id())
             .distinct()
             .toList();
-    assertThat(heirs).hasSize(4).doesNotContainAnyElementsOf(slow);
+    assertThat(heirs).hasSize(7).doesNotContainAnyElementsOf(slow);
   }
 
   @Test
@@ -244,7 +245,8 @@ class PlacementTest {
     List<String> ids = List.copyOf(members.keySet());
     IntStream.range(0, 257).forEach(i -> owners.put(logs.get(i), new Ownership(ids.get(i), 1)));
     Placement placement =
-        new Placement(new ClusterView(members, members.keySet(), owners, guidance), logs);
+        new Placement(
+            new ClusterView(members, members.keySet(), owners, guidance), logs, Version.FORMAT);
 
     for (String log : logs) {
       assertThat(placement.standbysOf(log))
@@ -309,7 +311,8 @@ class PlacementTest {
   }
 
   private Placement placement() {
-    return new Placement(new ClusterView(members, members.keySet(), owners, guidance), LOGS);
+    return new Placement(
+        new ClusterView(members, members.keySet(), owners, guidance), LOGS, Version.FORMAT);
   }
 
   private String ownerOf(String log) {

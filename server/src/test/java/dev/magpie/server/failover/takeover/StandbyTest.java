@@ -38,6 +38,7 @@ class StandbyTest {
   private final Map<Object, Reply> replies =
       new HashMap<>(Map.of("owner", reply(3, CURRENT), "deposed", reply(1, DEPOSED)));
   private final List<Object> followed = new ArrayList<>();
+  private final TreeMap<String, Member> members = new TreeMap<>();
   private final Member owner;
   private final FailureDetector detector;
   // It is the first in line.
@@ -46,7 +47,6 @@ class StandbyTest {
   private double windowProgress = 0.97;
 
   StandbyTest() {
-    TreeMap<String, Member> members = new TreeMap<>();
     for (String id : List.of("self", "owner", "deposed")) {
       members.put(id, new Member(id, id, null, Set.of(Role.SHARD), id, id, id, Availability.READY));
     }
@@ -88,7 +88,8 @@ class StandbyTest {
         };
     detector = new FailureDetector(context, loop, settings);
     owner = members.get("owner");
-    standby = new Standby(context, loop, settings, detector, duties, LOG, 3, owner, 0);
+    standby =
+        new Standby(context, loop, settings, detector, duties, LOG, 3, owner, lineWithItAt(0));
   }
 
   /** The standby would replay afresh at each turn, and might read entries that were dropped. */
@@ -111,7 +112,7 @@ class StandbyTest {
       assertThat(isFirstAfterMovingTo(-1)).isTrue();
     }
     assertThat(isFirstAfterMovingTo(1)).isFalse();
-    assertThat(standby.moveTo(-1)).isFalse();
+    assertThat(standby.moveTo(lineWithItAt(-1))).isFalse();
   }
 
   @Test
@@ -131,8 +132,16 @@ class StandbyTest {
   /** Only the first standby follows an owner that is well. */
   private boolean isFirstAfterMovingTo(int place) {
     tick();
-    standby.moveTo(place);
+    standby.moveTo(lineWithItAt(place));
     return followsAt(0.97);
+  }
+
+  private List<Member> lineWithItAt(int place) {
+    List<Member> line = new ArrayList<>(List.of(members.get("deposed")));
+    if (place >= 0) {
+      line.add(place, members.get("self"));
+    }
+    return line;
   }
 
   private boolean followsAt(double progress) {
