@@ -36,6 +36,8 @@ public final class Credit {
   int events;
   // Its place among those that are not counted for their sources, or -1.
   int uncountedIndex = -1;
+  // Likewise, among those that have waited long enough to count as held.
+  int heldIndex = -1;
   // If it had to wait: tells the windows of its request's outcome.
   @Nullable CompletableFuture<Void> answer;
 

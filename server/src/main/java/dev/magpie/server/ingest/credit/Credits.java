@@ -1,6 +1,7 @@
 package dev.magpie.server.ingest.credit;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
@@ -447,23 +448,18 @@ public final class Credits {
 
   private void review(GroupQueue queue, List<BatchId> sample) {
     long nowMs = loop.nowMs();
-    List<BatchId> held = new ArrayList<>();
-    for (Credit credit : queue.allWaiting()) {
-      BatchId id = credit.claim.id();
-      if (id != null && nowMs - credit.askedMs >= HELD_MS) {
-        held.add(id);
-      }
-      if (nowMs - credit.askedMs > LONG_HELD_MS) {
-        longHeldMs = nowMs;
-      }
-      if (nowMs >= credit.deadlineMs) {
-        refuse(credit);
-      }
-    }
+    List<Credit> held = queue.waits.namedBy(nowMs - HELD_MS);
     // It starts elsewhere each time, since another node's group hears of only the first.
     int count = Math.min(SAMPLE_SIZE, held.size());
     for (int i = 0; i < count; i++) {
-      sample.add(held.get(Math.floorMod(ticks + i * held.size() / count, held.size())));
+      Credit credit = held.get(Math.floorMod(ticks + i * held.size() / count, held.size()));
+      sample.add(requireNonNull(credit.claim.id()));
+    }
+    if (queue.waits.hasAnyFromBefore(nowMs - LONG_HELD_MS)) {
+      longHeldMs = nowMs;
+    }
+    for (Credit overdue; (overdue = queue.waits.overdueAt(nowMs)) != null; ) {
+      refuse(overdue);
     }
   }
 }

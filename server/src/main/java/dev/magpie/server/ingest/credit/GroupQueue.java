@@ -60,6 +60,8 @@ final class GroupQueue implements GroupLoad {
   /** The first group of the sources' rows. It stands for all, since a batch needs them all. */
   final int group;
 
+  final Waits waits = new Waits();
+
   private final long mostLimitBytes;
   private final Map<String, Token> tokens = new LinkedHashMap<>();
   // Who holds how much matters only while some request waits. So credit that was granted at once is
@@ -200,16 +202,21 @@ final class GroupQueue implements GroupLoad {
     checkState(0 <= countedBytes && countedBytes <= heldBytes, "credit was given back twice");
   }
 
-  private void update(Credit credit, boolean waits, long moreBytes) {
+  private void update(Credit credit, boolean inLine, long moreBytes) {
     Token token = tokens.computeIfAbsent(credit.claim.token(), first -> new Token());
     Source source = token.sources.computeIfAbsent(credit.claim.source(), first -> new Source());
     if (!source.waiting.isEmpty()) {
       token.line.remove(source);
     }
-    if (waits ? source.waiting.add(credit) : source.waiting.remove(credit)) {
-      waiting.addAndGet(waits ? 1 : -1);
+    if (inLine ? source.waiting.add(credit) : source.waiting.remove(credit)) {
+      waiting.addAndGet(inLine ? 1 : -1);
+      if (inLine) {
+        waits.add(credit);
+      } else {
+        waits.remove(credit);
+      }
       if (credit.claim.hasSequence()) {
-        source.byBatch.compute(credit.claim.id(), (id, earlier) -> waits ? credit : null);
+        source.byBatch.compute(credit.claim.id(), (id, earlier) -> inLine ? credit : null);
       }
     }
     source.heldBytes += moreBytes;
@@ -275,12 +282,6 @@ final class GroupQueue implements GroupLoad {
       limitBytes = Math.min(limitBytes, mostLimitBytes / shares);
       peakBytes = 0;
     }
-  }
-
-  List<Credit> allWaiting() {
-    List<Credit> all = new ArrayList<>(waiting());
-    tokens.values().forEach(token -> token.line.forEach(source -> all.addAll(source.waiting)));
-    return all;
   }
 
   /** The request that this source would be granted last, of those that wait in memory. */
