@@ -27,13 +27,36 @@ public record Receipt(
   public record Redated(int index, long window) {}
 
   public Receipt {
-    redated = redated instanceof Packed ? redated : List.copyOf(redated);
+    redated =
+        redated instanceof Packed || redated instanceof AllIn ? redated : List.copyOf(redated);
     // JSON leaves it out when it is empty.
     ignored = ignored == null ? List.of() : List.copyOf(ignored);
   }
 
   public Receipt(int saved, List<Redated> redated) {
     this(saved, redated, List.of(), 0);
+  }
+
+  /** For a batch of which every event counts in this window, and none in its own. */
+  public static Receipt allRedatedTo(long window, int saved) {
+    return new Receipt(saved, saved == 0 ? List.of() : new AllIn(window, saved));
+  }
+
+  /** The count, and then each index with the step from the window before. */
+  void writeRedatedTo(ByteSink out) {
+    out.unsigned(redated.size());
+    if (redated instanceof AllIn all) {
+      out.unsigned(0).signed(all.window);
+      for (int index = 1; index < all.size; index++) {
+        out.unsigned(index).signed(0);
+      }
+      return;
+    }
+    long window = 0;
+    for (Redated event : redated) {
+      out.unsigned(event.index()).signed(event.window() - window);
+      window = event.window();
+    }
   }
 
   /**
@@ -56,6 +79,26 @@ public record Receipt(
 
     public Receipt build(int saved) {
       return new Receipt(saved, new Packed(indexes, windows, size));
+    }
+  }
+
+  private static final class AllIn extends AbstractList<Redated> {
+    private final long window;
+    private final int size;
+
+    AllIn(long window, int size) {
+      this.window = window;
+      this.size = size;
+    }
+
+    @Override
+    public Redated get(int place) {
+      return new Redated(Objects.checkIndex(place, size), window);
+    }
+
+    @Override
+    public int size() {
+      return size;
     }
   }
 

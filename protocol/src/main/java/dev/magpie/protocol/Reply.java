@@ -246,25 +246,20 @@ public sealed interface Reply {
   }
 
   private static ByteSink writeReceipt(Receipt receipt, ByteSink out) {
-    out.unsigned(receipt.saved()).unsigned(receipt.redated().size());
-    long window = 0;
-    for (Receipt.Redated event : receipt.redated()) {
-      out.unsigned(event.index()).signed(event.window() - window);
-      window = event.window();
-    }
+    receipt.writeRedatedTo(out.unsigned(receipt.saved()));
     return out;
   }
 
   private static Receipt readReceipt(ByteSource in, int withdrawn) {
     int saved = atMost(Batch.MAX_EVENTS, in.unsigned());
-    List<Receipt.Redated> redated = new ArrayList<>();
+    Receipt.Builder receipt = new Receipt.Builder();
     long window = 0;
     for (int left = in.count(); left > 0; left--) {
       int index = atMost(saved + withdrawn - 1, in.unsigned());
       window += in.signed();
-      redated.add(new Receipt.Redated(index, window));
+      receipt.addRedated(index, window);
     }
-    return new Receipt(saved, redated);
+    return receipt.build(saved);
   }
 
   private static byte[] endWith(@Nullable String betterNode, ByteSink out) {

@@ -53,6 +53,23 @@ class FramesTest {
   }
 
   @Test
+  void aReceiptOfWhichAllIsRedatedIsWrittenAsIfItListedEachEvent() {
+    for (int saved : new int[] {0, 1, 128, 129, Batch.MAX_EVENTS}) {
+      Receipt whole = Receipt.allRedatedTo(179_900_001, saved);
+      Receipt listed =
+          new Receipt(
+              saved,
+              IntStream.range(0, saved)
+                  .mapToObj(i -> new Receipt.Redated(i, 179_900_001))
+                  .toList());
+      assertThat(whole).isEqualTo(listed);
+      assertThat(Json.toBytes(whole)).isEqualTo(Json.toBytes(listed));
+      assertThat(new Reply.Saved(1, whole, null).toBytes())
+          .isEqualTo(new Reply.Saved(1, listed, null).toBytes());
+    }
+  }
+
+  @Test
   void theLargestReceiptFitsAFrame() {
     List<Receipt.Redated> all =
         IntStream.range(0, Batch.MAX_EVENTS)
