@@ -188,6 +188,7 @@ final class MemoryCluster implements AutoCloseable {
               context,
               stores.documents,
               loop,
+              Runnable::run,
               feed,
               past,
               new Loans(context.heap().groupsAndLoans(true)));

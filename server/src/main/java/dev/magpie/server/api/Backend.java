@@ -28,6 +28,7 @@ import dev.magpie.server.ingest.credit.Credits;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +192,9 @@ public interface Backend {
 
   /** Where a replay gets its memory. */
   Loans loans();
+
+  /** Where its text is written: in short steps, which wait while the node saves or closes. */
+  Executor readers();
 
   RegionRegistry regions();
 

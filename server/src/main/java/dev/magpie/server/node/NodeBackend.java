@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -337,6 +338,11 @@ final class NodeBackend implements Backend {
             : CompletableFuture.completedFuture(RedatedWindows.NONE);
     return read.thenCompose(all -> core.replays().open(group, range, all, filter, described, room))
         .thenApply(steps -> steps::get);
+  }
+
+  @Override
+  public Executor readers() {
+    return coreAs(Role.API).readers();
   }
 
   @Override

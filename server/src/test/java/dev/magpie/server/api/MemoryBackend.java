@@ -35,6 +35,8 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -327,6 +329,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public CompletableFuture<Replay> replay(
       int group, long from, long to, EventFilter filter, boolean described, LongConsumer room) {
     return replays.apply(group);
+  }
+
+  @Override
+  public Executor readers() {
+    return ForkJoinPool.commonPool();
   }
 
   @Override

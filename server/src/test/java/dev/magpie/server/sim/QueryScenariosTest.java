@@ -305,6 +305,27 @@ class QueryScenariosTest {
   }
 
   /** Each bit adds a condition that the event meets. The last turns that about failure around. */
+  @Test
+  void aReplayAndARangeLeaveTheProcessorsToAResultThatIsDue() {
+    world.scheduler.runFor(4000);
+    Context context = reader().context();
+    long due = context.currentWindow() + 1;
+    long earlier = world.model.latest() - 1;
+    world.scheduler.runFor(context.layout().endOf(due) - 60 - context.timeMs());
+
+    CompletableFuture<Long> replayed =
+        reader()
+            .replays()
+            .open(0, earlier, earlier, EventFilter.ALL)
+            .thenCompose(Supplier::get)
+            .thenApply(batches -> context.timeMs());
+    CompletableFuture<Long> folded =
+        reader().rollups().rollup(earlier - 1, earlier, ASKED).thenApply(all -> context.timeMs());
+
+    assertThat(List.of(await(replayed), await(folded)))
+        .allMatch(doneMs -> doneMs > context.layout().endOf(due));
+  }
+
   private static EventFilter filterOf(int conditions, Model.Saved like) {
     return new EventFilter(
         (conditions & 1) == 0 ? null : like.event().region(),

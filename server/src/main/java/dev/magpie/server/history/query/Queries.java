@@ -71,11 +71,12 @@ public final class Queries {
   private final QueryMemory foldMemory;
   private final Loans.Line foldLine;
 
-  /** The loop gets only short tasks. */
+  /** The loop gets only short tasks, and {@code readers} runs the long ones on those threads. */
   public Queries(
       Context context,
       Loop loop,
       ScanThreads threads,
+      Executor readers,
       ResultFeed feed,
       RestoredPast past,
       Rollups rollups,
@@ -83,8 +84,7 @@ public final class Queries {
     this.rollups = rollups;
     this.context = context.withCompute(threads.executor());
     this.loop = loop;
-    this.threads =
-        new ResultsFirst(threads.executor(), loop, context.layout(), context.clock(), feed::latest);
+    this.threads = readers;
     this.feed = feed;
     this.past = past;
     long bytes = context.heap().queries();

@@ -6,7 +6,6 @@ import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
-import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.group.entry.GroupEntry;
@@ -21,14 +20,12 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Reads saved events back from the logs, on any node. Thread-safe. */
 public final class Replays {
   private static final long PATIENCE_MS = 5000;
   private static final long ASK_TIMEOUT_MS = 1000;
-  private static final long POLL_MS = 50;
 
   /** A step ends with the batch that reaches this size. */
   private static final int STEP_BYTES = 256 << 10;
@@ -38,11 +35,11 @@ public final class Replays {
 
   private final Context context;
   private final Loop loop;
-  private final LongSupplier published;
+  private final Executor readers;
 
-  /** The supplier gives the latest window that has a result. */
-  public Replays(Context context, Loop loop, LongSupplier published) {
-    this.published = published;
+  /** {@code readers} decodes, and its turns also pace the reads. */
+  public Replays(Context context, Loop loop, Executor readers) {
+    this.readers = readers;
     this.context = context;
     this.loop = loop;
   }
@@ -86,7 +83,8 @@ public final class Replays {
                 new Reading(
                     () ->
                         LostEntries.refuseIfLost(
-                            afterLateResult().thenCompose(turn -> scan.next(READ_BYTES)),
+                            CompletableFuture.completedFuture(READ_BYTES)
+                                .thenComposeAsync(scan::next, readers),
                             Retry::reasonOf),
                     new FilteredBatches(
                         filter.equals(EventFilter.ALL)
@@ -95,19 +93,8 @@ public final class Replays {
                                 filter, context.layout(), range, read, (own, window, events) -> {}),
                         described,
                         batchBytes -> room.accept(2L * READ_BYTES + batchBytes)),
-                    context.compute()))
+                    readers))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
-  }
-
-  /** A replay shares the threads that fold. A late result has them for half a window at most. */
-  private CompletableFuture<Void> afterLateResult() {
-    long window = context.currentWindow();
-    long intoMs = context.timeMs() - context.layout().startOf(window);
-    return published.getAsLong() == window - 2
-            && intoMs >= context.graceMs()
-            && intoMs < Math.min(PATIENCE_MS, context.layout().windowMs() / 2)
-        ? Futures.after(loop, POLL_MS).thenCompose(due -> afterLateResult())
-        : CompletableFuture.completedFuture(null);
   }
 
   /** Never after the range's first, so that a range which has expired is refused. */
@@ -149,7 +136,7 @@ public final class Replays {
   /** Turns a scan's entries into batches, a few at a time. One call at a time. */
   static final class Reading {
     private final Supplier<CompletableFuture<List<GroupEntry>>> scan;
-    private final Executor compute;
+    private final Executor threads;
     private final Queue<GroupEntry> unread = new ArrayDeque<>();
     private final Queue<Supplier<Optional<SavedBatch>>> unmade = new ArrayDeque<>();
     // Those that a step has made, until it is complete.
@@ -159,15 +146,15 @@ public final class Replays {
     Reading(
         Supplier<CompletableFuture<List<GroupEntry>>> scan,
         FilteredBatches decoder,
-        Executor compute) {
+        Executor threads) {
       this.decoder = decoder;
-      this.compute = compute;
+      this.threads = threads;
       this.scan = scan;
     }
 
     CompletableFuture<List<SavedBatch>> next() {
       if (hasMore()) {
-        return CompletableFuture.supplyAsync(this::step, compute)
+        return CompletableFuture.supplyAsync(this::step, threads)
             .thenCompose(step -> step.isEmpty() ? next() : CompletableFuture.completedFuture(step));
       }
       return scan.get()

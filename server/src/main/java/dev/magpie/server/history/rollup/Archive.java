@@ -26,6 +26,7 @@ import dev.magpie.summary.ShardSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,6 +49,7 @@ final class Archive {
 
   private final Context context;
   private final Loop loop;
+  private final Executor turns;
   private final ResultFeed feed;
   private final RestoredPast past;
   private final Loans loans;
@@ -61,6 +63,7 @@ final class Archive {
       Context context,
       Documents documents,
       Loop loop,
+      Executor turns,
       ResultFeed feed,
       RestoredPast past,
       Loans loans) {
@@ -68,6 +71,7 @@ final class Archive {
     this.past = past;
     this.context = context;
     this.loop = loop;
+    this.turns = turns;
     this.feed = feed;
     this.history = new HistoryLog(context, feed, new Revisions(documents));
     this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
@@ -144,6 +148,11 @@ final class Archive {
   CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> blocks) {
     return Futures.valuesOf(blocks.stream().map(this::findAny).toList())
         .thenApplyAsync(found -> found, loop);
+  }
+
+  /** The same for a reader, who must wait for a turn. */
+  CompletableFuture<List<Optional<RangeSummary>>> findInTurn(List<? extends FixedRange> blocks) {
+    return completedFuture(blocks).thenComposeAsync(this::find, turns);
   }
 
   /**

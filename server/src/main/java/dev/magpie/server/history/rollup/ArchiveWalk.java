@@ -144,7 +144,7 @@ final class ArchiveWalk {
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
       throw tooSlow();
     }
-    return loan.guard(archive.find(batch));
+    return loan.guard(archive.findInTurn(batch));
   }
 
   private CompletableFuture<Void> deliver(

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -110,10 +111,12 @@ public final class Rollups {
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private final Set<Question> running = new HashSet<>();
 
+  /** {@code turns} runs a task on the loop, once saving and closing leave time for a reader. */
   public Rollups(
       Context context,
       Documents documents,
       Loop loop,
+      Executor turns,
       ResultFeed feed,
       RestoredPast past,
       Loans loans) {
@@ -122,7 +125,7 @@ public final class Rollups {
     this.context = context;
     this.loop = loop;
     this.feed = feed;
-    this.archive = new Archive(context, documents, loop, feed, past, loans);
+    this.archive = new Archive(context, documents, loop, turns, feed, past, loans);
     this.periods = new PeriodSummaries(context, archive, loop);
     this.around = new Surroundings(context, documents, feed, past, archive, this::spanOf);
     this.larger = new LargerNodes(context, archive, this::askHere);

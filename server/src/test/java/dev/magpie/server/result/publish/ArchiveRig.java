@@ -145,6 +145,7 @@ public final class ArchiveRig {
         large,
         documents,
         loop,
+        Runnable::run,
         largeFeed,
         new RestoredPast(large, documents, loop, largeFeed),
         loansOf(large));
@@ -167,7 +168,13 @@ public final class ArchiveRig {
   private Rollups newRollups() {
     loans = loansOf(context);
     return new Rollups(
-        context, documents, loop, feed, new RestoredPast(context, documents, loop, feed), loans);
+        context,
+        documents,
+        loop,
+        Runnable::run,
+        feed,
+        new RestoredPast(context, documents, loop, feed),
+        loans);
   }
 
   private static Loans loansOf(Context node) {
