@@ -44,6 +44,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -185,6 +186,14 @@ final class GroupOwner {
         && Math.max(progressMs, follower.replayedMs()) >= loop.nowMs() - withinMs;
   }
 
+  /** Whether it serves, and has yet to make its part of this window. */
+  boolean owesPartOf(long window) {
+    return term.isServing()
+        && serving.isDone()
+        && !serving.isCompletedExceptionally()
+        && serving.join().parts.lastMade() < window;
+  }
+
   CompletableFuture<Noted> note(RefusalReports.Report report) {
     return whenServing(
         refusalReports,
@@ -218,8 +227,8 @@ final class GroupOwner {
     return sealer == null ? SessionUsage.NONE : sealer.sessionUsage();
   }
 
-  CompletableFuture<WindowPart> partOf(long window) {
-    return whenServing(group -> group.parts.partOf(window));
+  CompletableFuture<WindowPart> partOf(long window, Consumer<WindowPart> onDraft) {
+    return whenServing(group -> group.parts.partOf(window, onDraft));
   }
 
   CompletableFuture<List<ShardTable>> tablesOf(long window) {

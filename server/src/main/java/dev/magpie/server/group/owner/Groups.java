@@ -405,14 +405,31 @@ public final class Groups {
 
   /** Completes once the group has sealed the window. */
   public CompletableFuture<WindowPart> partOf(int group, long window) {
+    return partOf(group, window, draft -> {});
+  }
+
+  /** See {@link SealedParts#partOf(long, Consumer)}. */
+  public CompletableFuture<WindowPart> partOf(
+      int group, long window, Consumer<WindowPart> onDraft) {
     if (window <= published.getAsLong()) {
       return CompletableFuture.failedFuture(
           Refusal.unavailable("window " + window + " is published"));
     }
-    CompletableFuture<WindowPart> part = ask(group, owner -> owner.partOf(window));
+    CompletableFuture<WindowPart> part = ask(group, owner -> owner.partOf(window, onDraft));
     // It fails if a standby has been quicker.
     part.whenComplete((made, failure) -> partAction.accept(group, window));
     return part;
+  }
+
+  /** Whether any group that this node serves has yet to make its part of the window. */
+  public boolean owePartOf(long window) {
+    for (int group = 0; group < owners.length(); group++) {
+      GroupOwner owner = owners.get(group);
+      if (owner != null && owner.owesPartOf(window)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the group has yet to seal the window, but made durable progress within this time. */

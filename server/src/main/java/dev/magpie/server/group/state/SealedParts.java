@@ -88,12 +88,14 @@ public final class SealedParts {
   private final NavigableMap<Long, Long> sizes = new TreeMap<>();
   // That of the window at sealedBelow, while its seal is being written.
   private @Nullable Folding ahead;
+  private CompletableFuture<WindowPart> nextDraft = new CompletableFuture<>();
   private long cachedBytes;
   private long lastPartBytes = Integer.MAX_VALUE;
   private long sealingBytes;
   private long tableBytes;
   private long sealedBelow;
   private long sealEnd;
+  private volatile long lastMade = Long.MIN_VALUE;
 
   /** {@code onRebuilding} runs off the loop, for each entry that is read to make a part again. */
   public SealedParts(
@@ -124,6 +126,11 @@ public final class SealedParts {
     return sealedBelow;
   }
 
+  /** The latest window whose part this term has made and may give. Thread-safe. */
+  public long lastMade() {
+    return lastMade;
+  }
+
   /** All events of the sealed windows lie below this index. */
   public long sealEnd() {
     return sealEnd;
@@ -136,7 +143,7 @@ public final class SealedParts {
 
   /**
    * Notes a seal that is being written. If it is that of the next window, which somebody awaits,
-   * the fold begins meanwhile. Nobody gets the part before the seal is durable.
+   * the fold begins meanwhile. Until the seal is durable, the part is only a draft.
    */
   public void foldAhead(long below) {
     if (below == sealedBelow + 1
@@ -144,6 +151,7 @@ public final class SealedParts {
         && state.lostBelow() <= sealedBelow
         && parts.containsKey(sealedBelow)) {
       ahead = beginFold(sealedBelow);
+      ahead.part().thenAccept(nextDraft::complete);
     }
   }
 
@@ -170,6 +178,7 @@ public final class SealedParts {
     }
     long skippedFrom = Math.min(window, Math.max(from, sealedBelow + KEPT));
     state.dropRecordersBelow(window);
+    nextDraft = window > sealedBelow ? new CompletableFuture<>() : nextDraft;
     sealedBelow = window;
     sealEnd = end;
     lost.forEach(this::rebuild);
@@ -194,6 +203,17 @@ public final class SealedParts {
             tableBytes = done.stream().mapToLong(ShardTable::heapBytes).sum();
           }
         });
+  }
+
+  /**
+   * The same, but it may first show the part while its seal is being written, on any thread. That
+   * draft is void unless the future then gives the very same object.
+   */
+  public CompletableFuture<WindowPart> partOf(long window, Consumer<WindowPart> onDraft) {
+    if (window == sealedBelow) {
+      nextDraft.thenAccept(onDraft);
+    }
+    return partOf(window);
   }
 
   /** Completes once the window is sealed and summarised. */
@@ -392,6 +412,7 @@ public final class SealedParts {
     loop.after(
         work,
         made -> {
+          lastMade = Math.max(lastMade, window);
           if (part.complete(made)) {
             Steps.note(context, window, "summarised", term.log());
             keep(window, made.heapBytes());

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -211,13 +211,14 @@ public final class NodeFold {
   }
 
   private CompletableFuture<Fetched> answer(Fetch request) {
-    Map<Integer, CompletableFuture<WindowPart>> own = new LinkedHashMap<>();
+    OwnParts asked = new OwnParts();
+    Map<Integer, CompletableFuture<WindowPart>> own = asked.sealed();
     // Left as bytes until their fold: they are much smaller so, and some come too late.
     List<CompletableFuture<Fetched>> relayed = new ArrayList<>();
     List<Integer> elsewhere = new ArrayList<>();
     for (int group : request.groups()) {
       if (groups.runs(group)) {
-        own.put(group, groups.partOf(group, request.window()));
+        asked.add(group, onDraft -> groups.partOf(group, request.window(), onDraft));
       } else {
         elsewhere.add(group);
       }
@@ -247,7 +248,7 @@ public final class NodeFold {
       giveUpOnceMoved(errand, reply);
       relayed.add(reply);
     }
-    return foldWithin(request.waitMs(), request.maxBytes(), request.large(), own, relayed)
+    return foldWithin(request.waitMs(), request.maxBytes(), request.large(), asked, relayed)
         .thenApply(
             reply ->
                 reply.withNews(
@@ -301,38 +302,49 @@ public final class NodeFold {
   }
 
   private CompletableFuture<Fetched> standIn(StandIn request) {
-    return foldWithin(
-        request.waitMs(),
-        request.maxBytes(),
-        false,
-        Map.of(request.group(), groups.standIn(request.group(), request.window())),
-        List.of());
+    OwnParts asked = new OwnParts();
+    asked.add(request.group(), noDraft -> groups.standIn(request.group(), request.window()));
+    return foldWithin(request.waitMs(), request.maxBytes(), false, asked, List.of());
   }
 
+  /** The fold is made while the seals are written, and sent only if they all become durable. */
   private CompletableFuture<Fetched> foldWithin(
       long waitMs,
       int maxBytes,
       boolean large,
-      Map<Integer, CompletableFuture<WindowPart>> own,
+      OwnParts own,
       List<CompletableFuture<Fetched>> relayed) {
-    CompletableFuture<Boolean> enough =
-        Futures.all(Stream.concat(own.values().stream(), relayed.stream()).toList())
-            .handle((all, failed) -> true);
-    loop.schedule(waitMs, () -> enough.complete(true));
-    return enough.thenApplyAsync(
-        waited -> {
-          Fetched whole = foldReady(own, relayed, large ? maxBytes : Long.MAX_VALUE);
+    Function<Map<Integer, CompletableFuture<WindowPart>>, Fetched> fold =
+        parts -> {
+          Fetched whole = foldReady(parts, relayed, large ? maxBytes : Long.MAX_VALUE);
           return large || whole.bytes() <= maxBytes ? firstSlice(whole) : whole.with(null);
-        },
-        // Saying that nothing is ready must not wait behind folds, or the root would ask again.
-        task -> {
-          if (ready(own.values()).findAny().isPresent()
-              || ready(relayed).anyMatch(reply -> reply.summaries() != null)) {
-            context.compute().execute(task);
-          } else {
-            task.run();
+        };
+    boolean foldsEarly = !large && !own.sealed().isEmpty();
+    CompletableFuture<Void> drafted =
+        foldsEarly ? allOf(own.drafts(), relayed) : new CompletableFuture<>();
+    CompletableFuture<Fetched> early =
+        drafted.thenApplyAsync(all -> fold.apply(own.drafts()), context.compute());
+    CompletableFuture<Boolean> enough =
+        allOf(own.sealed(), relayed).handle((all, failure) -> failure == null);
+    loop.schedule(waitMs, () -> enough.complete(false));
+    return enough.thenCompose(
+        hasAll -> {
+          if (foldsEarly && hasAll && own.draftsHold()) {
+            return early;
           }
+          drafted.cancel(false);
+          // Saying that nothing is ready must not wait behind folds, or the root would ask again.
+          boolean hasAny =
+              ready(own.sealed().values()).findAny().isPresent()
+                  || ready(relayed).anyMatch(reply -> reply.summaries() != null);
+          return CompletableFuture.supplyAsync(
+              () -> fold.apply(own.sealed()), hasAny ? context.compute() : Runnable::run);
         });
+  }
+
+  private static CompletableFuture<Void> allOf(
+      Map<Integer, CompletableFuture<WindowPart>> own, List<CompletableFuture<Fetched>> relayed) {
+    return Futures.all(Stream.concat(own.values().stream(), relayed.stream()).toList());
   }
 
   private Fetched firstSlice(Fetched whole) {

@@ -125,6 +125,29 @@ class FollowerTest {
   }
 
   @Test
+  void aPartIsShownAsADraftWhileItsSealIsWrittenAndGivenOnlyOnceThatIsDurable() {
+    save("a");
+    GroupState state = stateAfterTakeOver();
+    OwnerTerm term = new OwnerTerm("group-0", 4, new DirectLoop());
+    term.takeOver(log, () -> {});
+    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
+    SealedParts parts =
+        new SealedParts(context, term, new GroupLog(context, 0), state, memory, () -> {});
+    List<WindowPart> drafts = new ArrayList<>();
+    CompletableFuture<WindowPart> first = parts.partOf(0, drafts::add);
+
+    state.sealBelow(1, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
+    parts.foldAhead(1);
+    assertThat(drafts).hasSize(1);
+    assertThat(first).isNotDone();
+
+    parts.sealBelow(1, log.start());
+    assertThat(first.join()).isSameAs(drafts.get(0));
+    assertThat(parts.partOf(1, drafts::add)).isNotDone();
+    assertThat(drafts).hasSize(1);
+  }
+
+  @Test
   void aWindowThatMayHaveLostEventsHasNoPartAndTheNextOneHas() {
     log.writer++;
     save("lost");
