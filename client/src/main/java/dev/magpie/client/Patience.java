@@ -65,9 +65,12 @@ final class Patience {
    * first question costs a connection, which is dear where nodes are short of room.
    */
   long leastSilenceMs(boolean hasSpare) {
+    long askMs = quietMs + hurriedMinTimeoutMs();
     long firstMs =
-        crowded ? minTimeoutMs : Math.min(minTimeoutMs, timeoutMs(hurriedMinTimeoutMs()));
-    return atMostLongest(quietMs + (hasSpare ? hurriedMinTimeoutMs() : firstMs));
+        crowded
+            ? Math.max(minTimeoutMs, askMs)
+            : quietMs + Math.min(minTimeoutMs, timeoutMs(hurriedMinTimeoutMs()));
+    return atMostLongest(hasSpare ? askMs : firstMs);
   }
 
   /**

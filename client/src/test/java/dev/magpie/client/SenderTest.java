@@ -1229,6 +1229,18 @@ class SenderTest {
   }
 
   @Test
+  void theSilenceThatANodeShortOfRoomAnnouncesDoesNotPutItsFirstQuestionOff() {
+    Patience patience = new Patience(400, new SplittableRandom(1));
+    patience.learnCrowded(true);
+    long withoutMs = patience.leastSilenceMs(false);
+
+    patience.learnQuiet(150);
+    assertThat(patience.leastSilenceMs(false)).isEqualTo(withoutMs);
+    patience.learnQuiet(1000);
+    assertThat(patience.leastSilenceMs(false)).isEqualTo(patience.leastSilenceMs(true));
+  }
+
+  @Test
   void aSuccessorThatWasTooBusyToGreetIsReachedThroughAnotherNode() {
     World world = atItsOwner(1);
     world.a.wishedIntervalMs = 200;

@@ -190,6 +190,9 @@ public interface Backend {
   CompletableFuture<Replay> replay(
       int group, long from, long to, EventFilter filter, boolean described, LongConsumer room);
 
+  /** Whether a window has just ended, and its result still waits for this node. */
+  boolean isClosing();
+
   /** Where a replay gets its memory. */
   Loans loans();
 

@@ -341,6 +341,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public boolean isClosing() {
+    return parts().core().isClosing();
+  }
+
+  @Override
   public Executor readers() {
     return coreAs(Role.API).readers();
   }

@@ -180,7 +180,7 @@ class BinaryTest extends ServedApi {
     assertThat(((Reply.Saved) read(older)).quietMs()).isZero();
   }
 
-  private static byte[] codedBatch(long sequence) {
+  static byte[] codedBatch(long sequence) {
     BatchBuilder builder = new BatchBuilder();
     builder.add(sequence, new byte[] {'m'}, 0, 1, "r", 1, false);
     BatchId id = new BatchId("a", BatchId.RAW, sequence);
@@ -506,7 +506,7 @@ class BinaryTest extends ServedApi {
     return reply instanceof Reply.Held ? read(socket) : reply;
   }
 
-  private static Reply readAny(Socket socket) throws IOException {
+  static Reply readAny(Socket socket) throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return Reply.parse(in.readNBytes(in.readInt()));
   }

@@ -39,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 final class MemoryBackend implements Backend, RegionRegistry {
   static final long MEMORY_BYTES = 1 << 30;
 
+  volatile BooleanSupplier closing = () -> false;
   final Loans loans = new Loans(MEMORY_BYTES);
 
   record Waiter(long window, CompletableFuture<Void> published) {}
@@ -329,6 +331,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public CompletableFuture<Replay> replay(
       int group, long from, long to, EventFilter filter, boolean described, LongConsumer room) {
     return replays.apply(group);
+  }
+
+  @Override
+  public boolean isClosing() {
+    return closing.getAsBoolean();
   }
 
   @Override

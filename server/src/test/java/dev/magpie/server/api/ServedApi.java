@@ -43,7 +43,7 @@ abstract class ServedApi {
   @Nullable ApiSecurity security;
   ApiServer server = start(loops, backend, ROOMY);
 
-  private ApiServer start(EventLoops loops, Backend backend, Limits limits) {
+  ApiServer start(EventLoops loops, Backend backend, Limits limits) {
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.freePort());
     try {
