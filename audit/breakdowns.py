@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from fractions import Fraction
 from typing import NamedTuple, Optional
 
-from judges import Case, Record, answers, derived, unless
+from judges import Case, Record, answers, derived, known_at, unless
+from late import was_troubled
 from views import gaps, included, results_of
 
 EXACT_ROWS = 1000
@@ -167,6 +168,12 @@ def verdict_of(events: list[Event], slo: Record) -> tuple[int, Fraction, str]:
     return bad, good, "met" if good >= Fraction(str(slo["target"])) else "missed"
 
 
+def may_hide(record: Record, question: Record, window: int) -> bool:
+    """Whether its result lacks shards, or it had none yet while a fault could keep a group from telling of its late events."""
+    result = results_of(record).get(window)
+    return bool(result and result["missing_shards"]) or (window > known_at(record, question["began"]) and was_troubled(record, question))
+
+
 def objectives(record: Record) -> Iterator[Case]:
     """The counts are exact but for redated events, and a verdict holds for the events whose own time lies in the range."""
     for question, answer in asked(record, "objective"):
@@ -174,15 +181,16 @@ def objectives(record: Record) -> Iterator[Case]:
         events = counted(record, answer, where)
         bad, good, proven = verdict_of(events, slo)
         # Late events that stay within the range must cancel. Early ones are known only by the span of their times.
-        redated = sum(count for (own, window), count in redated_in(record).items() if answer["from"] <= window <= answer["to"] and not answer["from"] <= own < window)
+        windows = set(included(answer))
+        redated = sum(count for (own, window), count in redated_in(record).items() if window in windows and not answer["from"] <= own < window)
         true = sum(event.latency_us > slo["under_us"] for event in events), sum(event.failed for event in events)
         said = answer["slow_events"], answer["failed_events"]
         tight = all(holds(answer[field], count) and answer[field]["lower"] >= count - redated for field, count in (("events", len(events)), ("bad_events", bad)))
         yield unless(said == true and tight, "wrong counts", path, answer, len(events), bad, true)
         yield unless(answer["good"]["lower"] - 1e-9 <= good <= answer["good"]["upper"] + 1e-9, "wrong share", path, answer["good"], float(good))
         for run in answer.get("late_hidden_in", ()):
-            around = [results_of(record)[w] for w in range(run["from"], run["to"] + 1) if w in results_of(record)]
-            yield unless(not question["last_word"] and any(result["missing_shards"] for result in around), "hidden for no reason", path, run)
+            hides = all(may_hide(record, question, window) for window in range(run["from"], run["to"] + 1))
+            yield unless(not question["last_word"] and hides, "hidden for no reason", path, run)
         verdicts = {"unproven"}
         if whole := not (answer["missing"] or answer["cut_short"] or answer.get("late_hidden_in")):
             verdicts = {proven} if answer["events"]["lower"] == answer["events"]["upper"] else {proven, "unproven"}

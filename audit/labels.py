@@ -133,8 +133,10 @@ def ask(record: Record, url: str, question: Record, first: int, last: int, last_
     else:
         path, query = "/v1/breakdown", [("by", ",".join(question["by"])), *(("where", f"{key}:{value}") for key, values in question["where"].items() for value in values)]
     path += f"?from={first}&to={last}&{urlencode(query)}"
+    began = time.time()
     status, body, _ = call(url, "GET", path, timeout=PATIENCE if last_word else 12, scope="admin")
-    record["questions"].append({**question, "path": path, "status": status, "answer": json.loads(body) if status == 200 else None, "last_word": last_word})
+    record["questions"].append({**question, "path": path, "status": status, "answer": json.loads(body) if status == 200 else None, "last_word": last_word,
+                                "began": began, "ended": time.time()})
 
 
 def analyst(rng: random.Random, load: Traffic) -> None:

@@ -8,7 +8,7 @@ from itertools import accumulate
 from typing import Any, Optional
 
 from judges import Case, Record, derived, judge, sightings, unless
-from views import RANGES, included, listed_short, may_hide_late_events, may_lack_a_summary, results_of
+from views import RANGES, included, listed_short, may_lack_a_summary, names_hiding_windows, results_of
 
 NAMED_PAIRS = 512
 Json = dict[str, Any]
@@ -150,7 +150,7 @@ def late_marks(record: Record) -> Iterator[Case]:
 
 @judge
 def late_refusals(record: Record) -> Iterator[Case]:
-    """`complete_only` refuses a range of complete and unmarked results only if late events have cut one short, or a later window may hide some."""
+    """`complete_only` refuses a range of complete and unmarked results only if late events have cut one short, or it names later ones that may hide some."""
     results = results_of(record)
     for read in record["reads"]:
         if read["kind"] in RANGES and read["strict"] and read["status"] == 409:
@@ -161,5 +161,5 @@ def late_refusals(record: Record) -> Iterator[Case]:
                 _, most = horizons(record, read, last)
                 whose = read["asked"][3] if read["kind"] == "merchant" and not has_unnamed(record, first, most) else None
                 own = read["kind"] == "merchant" and late_in(record, {"from": first, "to": last}, most, whose)
-                yield unless(own or may_hide_late_events(record, read, last, most) or any(is_short(record, w, most) for w in windows) or was_troubled(record, read),
+                yield unless(own or names_hiding_windows(record, read, last, most) or any(is_short(record, w, most) for w in windows) or was_troubled(record, read),
                              "refused, though nothing is short", read["url"], read["kind"], read["asked"], read["began"], read["body"][:200])

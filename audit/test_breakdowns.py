@@ -19,9 +19,10 @@ def true_record() -> Record:
     span = {"from": 100, "to": 100, "start_ms": 100_000, "end_ms": 101_000, "status": "complete", "missing": [], "cut_short": [], "late_events": 0, "late_events_exact": True}
     row = {"labels": {"route": "/a"}, "events": exactly(2), "failed_events": exactly(1), "percentiles": [{"q": 0.5, "value_us": 1010, "lower_us": 990, "upper_us": 1020}],
            "amounts": [{"unit": "USD", "sum": exactly("12"), "failed_sum": exactly("7")}], "unlisted_unit_upper": "0"}
-    question = {"path": "", "where": {}, "status": 200, "last_word": True}
+    question = {"path": "", "where": {}, "status": 200, "last_word": True, "began": 105, "ended": 106}
     receipt = {"status": 200, "body": json.dumps({"redated": [], "ignored": [{"index": 1, "field": "labels.X"}]})}
-    return {"window_ms": 1000, "upgraded": 0, "finalized": 0, "replay": [], "saved": [Saved(QUICK, 100, 0), Saved(FAILED, 100, 1)],
+    return {"window_ms": 1000, "upgraded": 0, "finalized": 0, "replay": [], "reads": [], "streams": [], "faults": [],
+            "saved": [Saved(QUICK, 100, 0), Saved(FAILED, 100, 1)],
             "results": {100: json.dumps({"missing_shards": [], "cut_short": False})},
             "labelled": [{"id": "b", "began": 100, "events": [QUICK, FAILED], "attempts": [receipt], "flaws": {(1, "labels.X")}, "by_library": False}],
             "questions": [{**question, "kind": "breakdown", "by": ["route"], "crowded": False, "view": "v",
@@ -66,6 +67,14 @@ LIES: list[tuple[Any, tuple, object]] = [
 ]
 
 
+def during_the_run(**changes: Any) -> Record:
+    """With an unproven objective that was not asked for at the end."""
+    record = true_record()
+    record["questions"][1]["last_word"] = False
+    record["questions"][1]["answer"].update(verdict="unproven", **changes)
+    return record
+
+
 class JudgesTest(unittest.TestCase):
     def test_a_true_record_passes(self) -> None:
         for judge in JUDGES:
@@ -79,3 +88,24 @@ class JudgesTest(unittest.TestCase):
                     part = part[key]
                 part[path[-1]] = value
                 self.assertTrue(any(judge(record)))
+
+    def check_objective(self, true: Record, *lies: Record) -> None:
+        self.assertEqual(set(objectives(true)), {None})
+        for index, lie in enumerate(lies):
+            with self.subTest(lie=index):
+                self.assertTrue(any(objectives(lie)))
+
+    def test_an_objective_may_leave_out_just_the_foreign_events_of_its_included_windows(self) -> None:
+        def counting(lower: int, *redated: tuple[int, int]) -> Record:
+            record = during_the_run(to=101, missing=[{"from": 101, "to": 101, "reason": "not_folded", "shards": []}], events={"lower": lower, "upper": 2})
+            return {**record, "replay": [(own * 1000, "other", "m", "eu", 1, 0, window) for own, window in redated]}
+
+        self.check_objective(counting(1, (99, 100)), counting(0, (99, 100)), counting(1), counting(1, (99, 101)), counting(0, (99, 100), (99, 101)))
+        self.check_objective(counting(0, (99, 100), (102, 100)))
+
+    def test_a_window_without_a_result_hides_late_events_only_during_a_fault(self) -> None:
+        def hidden(first: int, *steps: str) -> Record:
+            shown = {"url": "a", "kind": "window", "asked": 101, "began": 103, "ended": 104, "status": 200, "body": b'{"window": 101}'}
+            return {**during_the_run(late_hidden_in=[{"from": first, "to": 103}]), "reads": [shown], "faults": [{"steps": steps}]}
+
+        self.check_objective(hidden(102, "104.5 SIGSTOP n1"), hidden(101, "104.5 SIGSTOP n1"), hidden(102, "90 SIGSTOP n1", "99 all is well"))

@@ -77,6 +77,38 @@ class LateEvents(JudgeTest):
         self.check(late.late_refusals, record(read("rollup", (100, 101), {}, strict=True, status=409)),
                    record(read("rollup", (101, 102), {}, strict=True, status=409)))
 
+    def test_a_later_window_excuses_only_a_refusal_that_names_it(self) -> None:
+        def refused(reason: str, began: int = 160, partial: tuple[int, ...] = (150, 151), **parts: Any) -> Record:
+            body = {"error": f"the answer would be partial: {reason}"}
+            lacking = {w: dumps({"window": w, "missing_shards": [0]}) for w in partial}
+            shown = {**record()["reads"][0], "began": 110, "ended": 111}
+            return {**record(results={**record()["results"], **lacking}, **parts),
+                    "reads": [shown, read("rollup", (103, 103), body, strict=True, status=409, began=began, ended=began + 1)]}
+
+        hides = ": may hide events of the range"
+        for judge in (late.late_refusals, views.complete_only):
+            with self.subTest(judge=judge.__name__):
+                self.check(judge, refused("windows 150 to 151" + hides),
+                           refused("window 103: cut short"), refused("windows 150 to 152" + hides), refused("window 149" + hides),
+                           refused("windows 150 to 151" + hides, began=212), refused("windows 150 to 151" + hides, began=140))
+                full: Record = {"began": 300, "partial": (), "disks_full": [(151, 152)]}
+                self.check(judge, refused("window 150" + hides, **full), refused("window 103: cut short", **full), refused("window 160" + hides, **full))
+
+    def test_others_late_events_excuse_a_merchants_doubt_only_beyond_512_pairs(self) -> None:
+        def beside(pairs: int, answer: Record) -> Record:
+            """Too few of window 101 are late to cut it short, and none is the merchant's."""
+            return record(answer, replay=[row(101, 101)] * 100_000 + [row(101, 103, f"other-{i}") for i in range(pairs)])
+
+        def own(marked: bool = False, exact: bool = True) -> Record:
+            span = {"from": 101, "to": 101, "late_events": 0}
+            return read("merchant", (101, 101, 1, "m"), {**span, "missing": [], "cut_short": [span] * marked, "late_events_exact": exact,
+                                                         "points": [{**span, "cut_short": marked, "lower": 10, "upper": 11}]})
+
+        for judge, answer in ((late.late_refusals, read("merchant", (101, 101, 1, "m"), {}, strict=True, status=409)),
+                              (late.late_marks, own(marked=True)), (late.late_events, own(exact=False))):
+            with self.subTest(judge=judge.__name__):
+                self.check(judge, beside(513, answer), beside(512, answer))
+
     def test_nothing_else_changes(self) -> None:
         before = history({"late_events": 0, "upper": 98, "cut_short": False}, late_events=0, cut_short=[])
         self.check(views.rollup_same, record(rollup(late_events=0, cut_short=[]), rollup(), before, history()),

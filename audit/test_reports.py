@@ -16,7 +16,7 @@ def record_with_an_unstored_window(disks_full):
     read = {"url": "a", "kind": "rollup", "asked": (100, 100), "began": 200, "ended": 201, "strict": False, "status": 200, "body": rollup}
     seen = {**read, "kind": "window", "asked": 100, "began": 150, "ended": 151, "body": result}
     return {"window_ms": 1000, "first": 100, "results": {100: result}, "streams": [], "disks_full": disks_full,
-            "reads": [seen, read, {**read, "strict": True, "status": 409}]}
+            "reads": [seen, read, {**read, "strict": True, "status": 409, "body": b"the answer would be partial: window 100: not stored"}]}
 
 
 class NotStored(unittest.TestCase):

@@ -10,6 +10,7 @@ from judges import (all_cases, derived, judge, known_at, percentile_cases, perce
 EXAMINED_WITHIN_S = 60  # A partial window that is published late is read later, too.
 RANGES = ("rollup", "series", "merchant")
 LATE_FIELDS = rb'"late_events": ?\d+|"late_events_exact": ?\w+|"cut_short": ?(?:\[[^]]*\]|\w+)'
+HIDING = rb"would be partial: windows? (\d+)(?: to (\d+))?: may hide events of the range"
 SHARED = ("events", "redated_events", "top_merchants", "unlisted_upper", "regions")
 
 
@@ -177,11 +178,18 @@ def history(record):
                          "count out of bounds", read["asked"], true, part)
 
 
-def may_hide_late_events(record, read, last, now):
-    """Whether a later window lacks a summary, or one lacks shards and is so recent that they may not have been read yet."""
-    later = {w: result for w, result in results_of(record).items() if last < w <= now}
+def names_hiding_windows(record: Record, read: Record, last: int, now: int) -> bool:
+    """Whether the refusal says that later windows may hide events, and they may: each lacks a summary or shards.
+
+    If all have their summaries, one must be so recent that its shards may not have been read yet.
+    """
+    stated = re.search(HIDING, read["body"])
+    if not stated:
+        return False
+    results, named = results_of(record), range(int(stated[1]), int(stated[2] or stated[1]) + 1)
     recent = int((read["began"] - EXAMINED_WITHIN_S) * 1000) // record["window_ms"]
-    return any((result["missing_shards"] and w >= recent) or may_lack_a_summary(record, w) for w, result in later.items())
+    return (all(last < w <= now and w in results and (results[w]["missing_shards"] or may_lack_a_summary(record, w)) for w in named)
+            and any(w >= recent or may_lack_a_summary(record, w) for w in named))
 
 
 @judge
@@ -199,7 +207,7 @@ def complete_only(record):
             lacking = last > known or any(may_lack_a_summary(record, w) for w in range(first, last + 1))
             # Late events may have cut it short. `late-refusals` judges whether they have.
             lacking = lacking or any(result.get("redated_events") for w, result in results_of(record).items() if first < w <= now)
-            lacking = lacking or may_hide_late_events(record, read, last, now)
+            lacking = lacking or names_hiding_windows(record, read, last, now)
             yield unless(not whole.issuperset(range(first, last + 1)) or (read["kind"] in RANGES and lacking),
                          "refused, though complete", *about)
 

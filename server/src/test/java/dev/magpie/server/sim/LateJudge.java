@@ -57,7 +57,9 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
               || run.from() < model.firstWindow
               || run.from() <= model.lastMarkedByRestore
               || model.hasOutlived(Context.RESULTS_LOG, run.from(), model.summaryRetentionMs())
-              || LongStream.rangeClosed(run.from(), run.to()).anyMatch(this::hidesLateEvents);
+              || LongStream.rangeClosed(run.from(), run.to()).allMatch(this::lacksShards)
+              // Those are known only by the summary that they count in, which may be a block's.
+              || LongStream.rangeClosed(run.from(), run.to()).anyMatch(this::hasVeryLateEvents);
       scheduler.check(
           hasReason && run.from() > answer.to() && !answer.lateEventsExact(),
           Promise.LATE_EVENTS,
@@ -66,9 +68,16 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
   }
 
   private boolean hidesLateEvents(long window) {
+    return lacksShards(window) || hasVeryLateEvents(window);
+  }
+
+  private boolean lacksShards(long window) {
+    return !resultOf(window).missingShards().isEmpty();
+  }
+
+  private boolean hasVeryLateEvents(long window) {
     long dayBeforeMs = layout.startOf(window) - 24 * Scenario.HOUR_MS;
-    return !resultOf(window).missingShards().isEmpty()
-        || model.savedIn(window).stream().anyMatch(saved -> saved.event().timeMs() < dayBeforeMs);
+    return model.savedIn(window).stream().anyMatch(saved -> saved.event().timeMs() < dayBeforeMs);
   }
 
   private WindowResult resultOf(long window) {

@@ -114,6 +114,12 @@ class LoggedListsTest {
     assertThat(GroupEntry.parseHead(log.get(log.size() - 1)).format()).isEqualTo(Version.FORMAT);
     assertThat(replayFrom(0).release(0).seal().toBytes())
         .isEqualTo(owner.release(0).seal().toBytes());
+
+    // The first save has put events into the next window, so that has entries of both formats.
+    save(lists.newestOf(""), false);
+    seal(2, true);
+    assertThat(replayFrom(1).release(1).seal().toBytes())
+        .isEqualTo(owner.release(1).seal().toBytes());
   }
 
   private void takeOverALogOfFormat10() {
