@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param since the first window that showed it
  * @param usual the baseline's figure: requests in a window, or else what the kind says
  * @param now the same figure now. Of two bounds it is the one that lies nearer to {@code usual}
- * @param window only a label's change has this and the rest: the window of its figures
- * @param q the percentile that the figures of {@link #LABEL_SLOW} are
+ * @param window the one that its figures are of. Before 0.7 only a label's change had it
+ * @param q only a label's change has this and the rest: the percentile that the figures of {@link
+ *     #LABEL_SLOW} are
  * @param events at least so many of that window's events have the label
  * @param amounts of those events
  */
@@ -69,5 +70,9 @@ public record Change(
   /** One that is not a label's. */
   public Change(String kind, String name, long since, double usual, double now) {
     this(kind, name, since, usual, now, null, null, null, null);
+  }
+
+  public Change withFiguresOf(long other) {
+    return new Change(kind, name, since, usual, now, other, q, events, amounts);
   }
 }

@@ -58,5 +58,11 @@ public final class Version {
   /** As many machines stand by for an owner as it has logs. All nodes must form the same lines. */
   public static final int WIDE_LINES_SINCE = 12;
 
+  /** A group's owner tells of the late events that no result shows yet. */
+  public static final int UNPUBLISHED_LATE_SINCE = 12;
+
+  /** A stored baseline says which window each change's figures are of. */
+  public static final int CHANGE_WINDOWS_SINCE = 12;
+
   private Version() {}
 }

@@ -54,7 +54,11 @@ final class FindingsView {
           .add(
               new Line(
                   change.name(),
-                  evidenceOf(change, windowMs) + ", for " + lasted + touched(change)));
+                  evidenceOf(change, windowMs)
+                      + ageOf(change, result)
+                      + ", for "
+                      + lasted
+                      + touched(change)));
     }
     for (Seen seen : suspects.values()) {
       byTitle
@@ -76,6 +80,16 @@ final class FindingsView {
           }
         });
     return byTitle.isEmpty() ? "" : "\n" + table;
+  }
+
+  /** Only of figures that the result repeats. A label's are always a window behind. */
+  private static String ageOf(Change change, WindowResult result) {
+    Long window = change.window();
+    if (window == null || window == result.window() || change.events() != null) {
+      return "";
+    }
+    long ageMs = (result.window() - window) * (result.endMs() - result.startMs());
+    return " (" + Durations.roughly(ageMs) + " ago)";
   }
 
   /** The amount of one window's requests, or of those that failed if that is the finding. */

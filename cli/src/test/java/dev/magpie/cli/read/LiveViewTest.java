@@ -37,6 +37,15 @@ class LiveViewTest {
   }
 
   @Test
+  void aRepeatedChangeSaysHowOldItsFiguresAre() {
+    List<Change> changes =
+        List.of(new Change(Change.REGION_FAILING, "region-15", 5, 0.002, 0.2).withFiguresOf(7));
+
+    assertThat(view.next(result(7, List.of(), changes), 5)).contains("20.00%, for");
+    assertThat(view.next(result(9, List.of(), changes), 5)).contains("20.00% (20s ago), for");
+  }
+
+  @Test
   void aSuspectStaysForTwoWindowsThatDoNotProveIt() {
     view.next(result(7, List.of(SLOW), List.of()), 5);
     assertThat(view.next(result(8, List.of(), List.of()), 5)).contains("api-17", "last proven");

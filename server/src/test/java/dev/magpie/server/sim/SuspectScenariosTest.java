@@ -141,7 +141,14 @@ class SuspectScenariosTest {
     restartAll(fleet.world);
     assertThat(Scenario.resultsWithin(fleet.world, 20 * WINDOW_MS))
         .isNotEmpty()
-        .allMatch(published -> published.result().changes().equals(before));
+        .map(Model.Published::result)
+        .allSatisfy(
+            result -> {
+              assertThat(result.changes())
+                  .usingRecursiveFieldByFieldElementComparatorIgnoringFields("window")
+                  .isEqualTo(before);
+              assertThat(result.changes()).extracting(Change::window).doesNotContainNull();
+            });
     assertThat(last(fleet.sendFor(4)).changes()).isEmpty();
   }
 

@@ -6,6 +6,7 @@ import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.protocol.WindowResult.Suspect;
@@ -16,6 +17,7 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class Baseline {
   private static final int MAX_REGIONS = 4096;
 
   private static final int VERSION = 1;
+  private static final long NONE_SKIPPED = -1;
 
   /** A sender that is always too late marks every window, and must not hide changes for ever. */
   private static final int MARKS_ARE_USUAL_AFTER = 90;
@@ -112,17 +115,20 @@ public final class Baseline {
     return result.with(
         result.regions().stream().map(region -> withLimit(region, summary)).toList(),
         suspects,
-        changes());
+        changesIn(result.window()));
   }
 
   /** The same for a result that has no shards. */
   public WindowResult assessWithoutShards(WindowResult result) {
     noteSkipped(result);
-    return result.with(List.of(), List.of(), changes());
+    changes = changes.stream().map(listed -> listed.repeatedIn(result.window())).toList();
+    return result.with(List.of(), List.of(), changesIn(result.window()));
   }
 
-  private List<Change> changes() {
-    return Stream.concat(changes.stream().map(Listed::change), labels.findings().stream()).toList();
+  private List<Change> changesIn(long window) {
+    return Stream.concat(
+            changes.stream().map(listed -> listed.shownIn(window)), labels.findings().stream())
+        .toList();
   }
 
   private WindowQuality qualityOf(WindowResult result, long redated) {
@@ -156,7 +162,8 @@ public final class Baseline {
   /** An operator who retires a silent region has said that it is meant to be silent. */
   public void forgetSilentRegionsUnless(Predicate<String> isRegistered) {
     List<Change> retired =
-        changes().stream()
+        changes.stream()
+            .map(Listed::change)
             .filter(
                 change ->
                     change.kind().equals(Change.REGION_SILENT) && !isRegistered.test(change.name()))
@@ -193,7 +200,10 @@ public final class Baseline {
     long reporting = Objects.requireNonNull(result.sources()).reporting();
     sources.observe((double) reporting, (double) result.events(), quality, found);
     merchants.observe(result, root, doubts, layout, quality, found);
-    changes = found.toList();
+    changes =
+        found.toList().stream()
+            .map(listed -> found.isRepeated(listed) ? listed.repeatedIn(result.window()) : listed)
+            .toList();
   }
 
   private RegionBaseline baselineOf(Region region) {
@@ -240,6 +250,10 @@ public final class Baseline {
   }
 
   public byte[] toBytes() {
+    return toBytes(Version.FORMAT);
+  }
+
+  public byte[] toBytes(int format) {
     ByteSink out = new ByteSink(1024).unsigned(VERSION).sized(limits.toBytes());
     out.unsigned(regions.size());
     regions.forEach((name, region) -> region.writeTo(out.text(name)));
@@ -251,14 +265,20 @@ public final class Baseline {
     sources.writeLastTo(out);
     changes.forEach(listed -> out.unsigned(listed.skipped()));
     byte[] ofLabels = labels.bytes();
-    if (marked == 0 && backlog.isBlank() && ofLabels.length == 0) {
+    boolean datesChanges = format >= Version.CHANGE_WINDOWS_SINCE && !changes.isEmpty();
+    boolean hasMore = ofLabels.length > 0 || datesChanges;
+    if (marked == 0 && backlog.isBlank() && !hasMore) {
       skippedFrom.ifPresent(out::signed);
     } else {
       // 0.5 reads this number and no more. To skip from the next window on is to skip none.
-      backlog.writeTo(out.signed(skippedFrom.orElse(nextWindow)).unsigned(marked));
+      long from = skippedFrom.orElse(datesChanges ? NONE_SKIPPED : nextWindow);
+      backlog.writeTo(out.signed(from).unsigned(marked));
     }
-    if (ofLabels.length > 0) {
+    if (hasMore) {
       out.sized(ofLabels);
+    }
+    if (datesChanges) {
+      changes.forEach(listed -> out.signed(listed.figuresOf()));
     }
     return out.toBytes();
   }
@@ -283,17 +303,24 @@ public final class Baseline {
     if (hasRest) {
       baseline.sources.readLastFrom(in);
     }
-    List<Listed> listed = new ArrayList<>();
-    changes.forEach(change -> listed.add(new Listed(change, hasRest ? in.unsigned() : 0)));
-    baseline.changes = listed;
-    baseline.skippedFrom = in.hasMore() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
+    long[] skipped = new long[changes.size()];
+    Arrays.setAll(skipped, i -> hasRest ? in.unsigned() : 0);
+    long from = in.hasMore() ? in.signed() : NONE_SKIPPED;
+    baseline.skippedFrom = from == NONE_SKIPPED ? OptionalLong.empty() : OptionalLong.of(from);
     if (in.hasMore()) {
       baseline.marked = (int) in.unsigned();
       baseline.backlog.readFrom(in);
     }
-    if (in.hasMore()) {
-      baseline.labels.load(in.sized());
+    byte[] ofLabels = in.hasMore() ? in.sized() : new byte[0];
+    if (ofLabels.length > 0) {
+      baseline.labels.load(ofLabels);
     }
+    List<Listed> listed = new ArrayList<>();
+    for (int i = 0; i < skipped.length; i++) {
+      long figuresOf = in.hasMore() ? in.signed() : Listed.UNKNOWN_WINDOW;
+      listed.add(new Listed(changes.get(i), skipped[i], figuresOf));
+    }
+    baseline.changes = listed;
     return baseline;
   }
 }

@@ -30,14 +30,40 @@ final class ChangeList {
     ACCEPTED
   }
 
-  /** A change, and how many windows since its first taught nothing. */
-  record Listed(Change change, long skipped) {
-    /** After the windows {@code [from, end)} have taught nothing. It may have begun among them. */
-    Listed skipping(long from, long end) {
-      return new Listed(change, skipped + end - Math.max(from, change.since()));
+  /**
+   * A change, and how many windows since its first taught nothing.
+   *
+   * @param figuresOf the window of its figures, or one of the two constants
+   */
+  record Listed(Change change, long skipped, long figuresOf) {
+    /** The last one that the baseline was given. So its bytes stay the same in a quiet time. */
+    static final long LAST_WINDOW = -1;
+
+    /** Format 11 does not store it. */
+    static final long UNKNOWN_WINDOW = -2;
+
+    Listed(Change change, long skipped) {
+      this(change, skipped, LAST_WINDOW);
     }
 
-    /** Without {@code skipped}. */
+    /** After this window has told nothing new of it. */
+    Listed repeatedIn(long window) {
+      return figuresOf == LAST_WINDOW ? new Listed(change, skipped, window - 1) : this;
+    }
+
+    /** As the last window's result lists it. */
+    Change shownIn(long window) {
+      return figuresOf == UNKNOWN_WINDOW
+          ? change
+          : change.withFiguresOf(figuresOf == LAST_WINDOW ? window : figuresOf);
+    }
+
+    /** After the windows {@code [from, end)} have taught nothing. It may have begun among them. */
+    Listed skipping(long from, long end) {
+      return new Listed(change, skipped + end - Math.max(from, change.since()), figuresOf);
+    }
+
+    /** Only the change. */
     void writeTo(ByteSink out) {
       out.text(change.kind()).text(change.name()).signed(change.since());
       out.signed(Double.doubleToLongBits(change.usual()));

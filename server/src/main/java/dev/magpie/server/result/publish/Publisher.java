@@ -520,7 +520,7 @@ public final class Publisher {
   /** The result and the summary must come from one root. The summary is stored meanwhile. */
   private CompletableFuture<Prepared> store(
       WindowResult result, RangeSummary summary, Blame behind) {
-    byte[] baseline = usual.baseline().toBytes();
+    byte[] baseline = usual.baseline().toBytes(context.format());
     RangeSummary marked = result.cutShort() ? summary.asCutShort(behind) : summary;
     CompletableFuture<SummaryRef> stored =
         summaries.put(marked.withLimits(SummaryWriter.limitsIn(result)), baseline.length);

@@ -71,8 +71,8 @@ function withSuspect(before, suspect, results, at) {
 const isRise = ({ kind }) => !/silent|vanished/.test(kind);
 
 /**
- * Whether a change's figures are of this result. One that lacks requests, or has a backlog, may
- * only repeat those of the result before.
+ * Whether the figures of a change that names no window, as in the results of 0.6, are of this result.
+ * One that lacks requests, or has a backlog, may only repeat those of the result before.
  * @type {(change: Change, result: Answer, before?: Change) => boolean}
  */
 function isOf(change, { window, status, cut_short, events, redated_events }, before) {
@@ -82,7 +82,8 @@ function isOf(change, { window, status, cut_short, events, redated_events }, bef
 
 /** @type {(before: Episode | undefined, change: Change, result: Answer) => Episode} */
 function withChange(before, change, result) {
-  const to = isOf(change, result, before?.change) ? result.window : (before?.to ?? null);
+  const named = change.kind.startsWith("label_") ? undefined : change.window;
+  const to = named ?? (isOf(change, result, before?.change) ? result.window : (before?.to ?? null));
   const worst = before?.worst;
   const isWorse = !worst || (isRise(change) ? change.now > worst.change.now : change.now < worst.change.now);
   return {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.magpie.protocol.Change;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.result.baseline.Windows.Request;
 import java.util.Arrays;
@@ -124,7 +125,7 @@ class BacklogTest {
     for (Windows windows : List.of(kept, handedOver)) {
       windows.next(EVENTS + 5, backlogOf(5).andThen(r -> r.dropped = r.region == 2));
     }
-    byte[] bytes = handedOver.baseline.toBytes();
+    byte[] bytes = handedOver.baseline.toBytes(Version.PREVIOUS_FORMAT);
     handedOver.baseline =
         Baseline.fromBytes(Arrays.copyOf(bytes, bytes.length - 91), Windows.LAYOUT, Map.of());
 

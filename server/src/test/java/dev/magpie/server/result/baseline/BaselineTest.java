@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Suspect;
 import dev.magpie.server.group.window.SlowLimits;
@@ -188,7 +189,7 @@ class BaselineTest {
     Windows windows = settled();
     long since = windows.window;
     windows.next(EVENTS, SLOW_SERVER);
-    byte[] bytes = windows.baseline.toBytes();
+    byte[] bytes = windows.baseline.toBytes(Version.PREVIOUS_FORMAT);
     // It ends before the last number of sources, and the one change's skipped windows.
     windows.baseline =
         Baseline.fromBytes(Arrays.copyOf(bytes, bytes.length - 2), Windows.LAYOUT, Map.of());

@@ -7,17 +7,18 @@ import static dev.magpie.server.result.baseline.BaselineTest.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Change;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.result.baseline.BaselineTest.Incident;
 import dev.magpie.server.result.baseline.Windows.Mix;
 import dev.magpie.server.result.baseline.Windows.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The findings of windows that are partial or cut short, and so may lack events. */
 class MarkedWindowsTest {
@@ -73,9 +74,6 @@ class MarkedWindowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a region's change is repeated with an earlier window's figure",
-      withExceptions = AssertionError.class)
   void aRegionsChangeThatOnlyMayLastNamesTheWindowOfItsFigures() {
     Windows windows = settled();
     WindowResult failing = windows.next(EVENTS, r -> r.failed |= r.source == 35);
@@ -83,6 +81,35 @@ class MarkedWindowsTest {
     assertThat(marked(windows).next(EVENTS, r -> r.dropped = r.source >= 34).changes())
         .extracting(Change::window)
         .containsExactly(failing.window());
+  }
+
+  @Test
+  void eachNewPublisherNamesThatWindowTooUntilAnotherGivesNewFigures() {
+    Windows windows = settled();
+    WindowResult failing = windows.next(EVENTS, r -> r.failed |= r.source == 35);
+
+    for (int i = 0; i < 3; i++) {
+      windows.readBaselineBack();
+      assertThat(marked(windows).next(EVENTS, r -> r.dropped = r.source >= 34).changes())
+          .extracting(Change::window)
+          .containsExactly(failing.window());
+    }
+
+    WindowResult again = windows.next(EVENTS, r -> r.failed |= r.source == 35);
+    assertThat(again.changes()).extracting(Change::window).containsExactly(again.window());
+  }
+
+  @Test
+  void aBaselineOfTheLastReleaseNamesNoWindowThatItDoesNotKnow() {
+    Windows windows = settled();
+    windows.next(EVENTS, r -> r.failed |= r.source == 35);
+    marked(windows).next(EVENTS, r -> r.dropped = r.source >= 34);
+    byte[] bytes = windows.baseline.toBytes(Version.PREVIOUS_FORMAT);
+    windows.baseline = Baseline.fromBytes(bytes, Windows.LAYOUT, Map.of());
+
+    assertThat(windows.next(EVENTS, r -> r.dropped = r.source >= 34).changes())
+        .extracting(Change::window)
+        .containsExactly((Long) null);
   }
 
   /** The worst of its events are all that have come, so the shares look far higher than usual. */
