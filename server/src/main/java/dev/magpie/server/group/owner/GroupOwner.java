@@ -32,6 +32,7 @@ import dev.magpie.server.group.state.GroupState;
 import dev.magpie.server.group.state.SealedParts;
 import dev.magpie.server.group.state.SessionUsage;
 import dev.magpie.server.group.state.Snapshot;
+import dev.magpie.server.group.state.UnpublishedLate;
 import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
@@ -67,6 +68,7 @@ final class GroupOwner {
 
   private final Throttle savedQuestions = questions();
   private final Throttle sealedQuestions = questions();
+  private final Throttle lateQuestions = questions();
   private final Throttle limitQuestions = questions();
   private final Throttle attributeQuestions = questions();
   private final Throttle refusalReports = questions();
@@ -260,6 +262,15 @@ final class GroupOwner {
         group ->
             CompletableFuture.completedFuture(
                 new GroupRequests.Sealed(group.parts.sealedBelow(), group.parts.sealEnd())));
+  }
+
+  CompletableFuture<UnpublishedLate> late(UnpublishedLate.Query query) {
+    return whenServing(
+        lateQuestions,
+        group -> {
+          long from = Math.max(query.published(), published.getAsLong()) + 1;
+          return UnpublishedLate.from(from, group.state, group.parts, term);
+        });
   }
 
   CompletableFuture<ListShelf.Offers> offers(ListShelf.Query query) {

@@ -29,6 +29,7 @@ import dev.magpie.server.group.state.GroupMemory;
 import dev.magpie.server.group.state.SealedParts;
 import dev.magpie.server.group.state.SessionUsage;
 import dev.magpie.server.group.state.Snapshot;
+import dev.magpie.server.group.state.UnpublishedLate;
 import dev.magpie.server.group.window.GroupViews;
 import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.server.group.window.WindowPart;
@@ -120,6 +121,8 @@ public final class Groups {
     peers.serve(
         AnnouncedBatches.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
     peers.serve(Snapshot.Query.class, query -> ask(query.group(), owner -> owner.snapshot(query)));
+    peers.serve(
+        UnpublishedLate.Query.class, query -> ask(query.group(), owner -> owner.late(query)));
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,

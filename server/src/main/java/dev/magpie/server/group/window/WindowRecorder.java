@@ -349,6 +349,11 @@ public final class WindowRecorder {
     }
   }
 
+  public RedatedPart redatedSoFar() {
+    return RedatedPart.of(
+        window, redated, late.summarize(), regions.sampled(), doubts.summarize().sampled());
+  }
+
   /** Complete only after the seal. */
   public List<ShardTable> tables() {
     return Arrays.stream(shards).map(ShardRecorder::table).toList();
