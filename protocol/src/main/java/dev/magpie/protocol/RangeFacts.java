@@ -191,11 +191,40 @@ public record RangeFacts(
     if (!cutShort.isEmpty() || uncountedEvents <= counted / 99) {
       return this;
     }
-    List<Windows> included =
+    return with(missing, included(), lateEvents, lateEventsExact, bounded);
+  }
+
+  /** The windows that a view with these gaps has counted, in order. */
+  public List<Windows> includedDespite(List<Missing> gaps) {
+    return ofView(gaps, false).included();
+  }
+
+  private List<Windows> included() {
+    return Windows.joined(
         runsWith(List.of()).stream()
             .filter(run -> at(missing, run.from()).noneMatch(Missing::whole))
-            .toList();
-    return with(missing, Windows.joined(included), lateEvents, lateEventsExact, bounded);
+            .toList());
+  }
+
+  /** For an answer that has counted at most so many of the foreign events. */
+  public RangeFacts withForeignAtMost(long events) {
+    return new RangeFacts(
+        from,
+        to,
+        startMs,
+        endMs,
+        missing,
+        cutShort,
+        lateHiddenIn,
+        lateEvents,
+        lateEventsExact,
+        uncountedEvents,
+        earlyEvents,
+        Math.min(foreignEvents, events),
+        sampledEvents,
+        sampledElsewhere,
+        doubtfulEvents,
+        bounded);
   }
 
   /** A view's gaps, but for the windows that were published without any of so many shards. */

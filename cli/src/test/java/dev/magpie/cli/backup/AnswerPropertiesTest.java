@@ -121,6 +121,26 @@ class AnswerPropertiesTest {
   }
 
   @Test
+  void lateEventsOfWindowsThatAnObjectiveLacksLowerNoBound() throws IOException {
+    try (RandomHistory history = new RandomHistory(new SplittableRandom(0), Set.of(Trouble.LATE))) {
+      history.live(DAY / 2);
+      long since = history.latest() + 1;
+      history.defineAll();
+      history.live(DAY / 4);
+
+      for (long from = history.first; from < since; from++) {
+        Span span = new Span(from, history.latest());
+        SloStatus status = history.cluster.api.slo("pay", null, span.parameters());
+        long counted =
+            history.saved.stream()
+                .filter(one -> one.window() >= since && span.has(one.own()))
+                .count();
+        assertThat(status.events().lower()).as("%s", status).isEqualTo(counted);
+      }
+    }
+  }
+
+  @Test
   void aFormerDefinitionKeepsItsPeriodThroughARestore() throws Exception {
     try (RandomHistory history =
         new RandomHistory(new SplittableRandom(0), Set.of(Trouble.REDEFINED))) {

@@ -30,6 +30,7 @@ import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.owner.Groups;
+import dev.magpie.server.group.state.UnpublishedLate;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.Rollups;
@@ -141,11 +142,12 @@ final class MemoryCluster implements AutoCloseable {
     id = "cluster-" + firstWindow;
     this.retentionMs = retentionMs;
     Member self = new Member("n", "m", null, Set.of(), "", "", "", Availability.READY);
+    Ownership own = new Ownership("n", 1);
     ClusterView view =
         new ClusterView(
             new TreeMap<>(Map.of("n", self)),
             Set.of("n"),
-            new TreeMap<>(Map.of(Context.RESULTS_LOG, new Ownership("n", 1))),
+            new TreeMap<>(Map.of(Context.RESULTS_LOG, own, Context.groupLog(0), own)),
             Guidance.NONE);
     context =
         new Context(
@@ -199,6 +201,12 @@ final class MemoryCluster implements AutoCloseable {
       new ViewArchivist(rollups.views(), stores.documents, term, new ScriptedViews()).start();
       RegionRegistry none = Reflection.newProxy(RegionRegistry.class, (proxy, m, given) -> null);
       Groups groups = new Groups(context, loop, none, feed::latest, () -> true, feed::slowLimits);
+      // Its events go straight into results.
+      context
+          .peers()
+          .serve(
+              UnpublishedLate.Query.class,
+              query -> completedFuture(new UnpublishedLate(query.published() + 1, List.of())));
       views =
           new Views(
               context,

@@ -179,7 +179,7 @@ final class BreakdownReads {
     }
 
     private CompletableFuture<RangeFacts.Stepped> facts(Step least, Selection asked) {
-      return backend.rollups().facts(range.from(), range.to(), least, "", asked.where());
+      return backend.rollups().publishedFacts(range.from(), range.to(), least, asked.where());
     }
 
     /** A view's counts are true under any definitions, but a name means the present one. */

@@ -15,6 +15,7 @@ import dev.magpie.server.api.routes.WindowParameters.Range;
 import dev.magpie.server.history.query.ViewAnswers;
 import dev.magpie.server.history.rollup.Hours;
 import dev.magpie.server.history.rollup.Step;
+import dev.magpie.server.history.rollup.Surroundings;
 import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.server.result.publish.SummaryWriter;
 import dev.magpie.summary.view.View;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/slos}: defines objectives, and tells how they stand. */
@@ -124,7 +126,30 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
         .thenCompose(
             facts ->
                 BreakdownReads.inTurn(facts.points(), count)
-                    .thenApply(counts -> SloStatus.of(slo, merchant, facts, counts, step != null)));
+                    .thenCompose(
+                        counts ->
+                            narrowed(facts, counts)
+                                .thenApply(
+                                    own ->
+                                        SloStatus.of(slo, merchant, own, counts, step != null))));
+  }
+
+  private CompletableFuture<RangeFacts.Stepped> narrowed(
+      RangeFacts.Stepped facts, List<SloStatus.Counts> counts) {
+    List<Missing> gaps = counts.stream().flatMap(one -> one.missing().stream()).toList();
+    Surroundings around = backend.rollups().surroundings();
+    List<RangeFacts> all =
+        Stream.concat(Stream.of(facts.whole()), facts.points().stream()).toList();
+    return BreakdownReads.inTurn(
+            all,
+            one ->
+                around.narrowedToView(
+                    one,
+                    gaps.stream()
+                        .filter(run -> run.from() <= one.to() && one.from() <= run.to())
+                        .toList()))
+        .thenApply(
+            own -> new RangeFacts.Stepped(own.get(0), facts.step(), own.subList(1, own.size())));
   }
 
   private CompletableFuture<SloStatus.Counts> countsOf(

@@ -237,7 +237,7 @@ public final class Queries {
     }
     long last = marked.get(marked.size() - 1).to();
     return completedFuture(marked.get(0).from())
-        .thenCompose(first -> rollups.facts(first, last, Step.WHOLE, "", filter.conditions()))
+        .thenCompose(first -> rollups.publishedFacts(first, last, Step.WHOLE, filter.conditions()))
         .handle(
             (facts, failure) ->
                 failure != null || !facts.whole().missing().isEmpty()

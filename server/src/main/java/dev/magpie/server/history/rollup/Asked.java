@@ -32,7 +32,9 @@ record Asked(
     REPORT,
     CSV_REPORT,
     SUMMARY,
-    FACTS
+    FACTS,
+    /** The facts with the late events of unpublished windows. Since format 12. */
+    SAVED_FACTS
   }
 
   Asked(Kind kind, long from, long to, LatencyQuestion latencies) {
@@ -56,8 +58,8 @@ record Asked(
   }
 
   /** If not, the windows before its range are not read. */
-  boolean tellsOfEarlyEvents() {
-    return kind == Kind.FACTS;
+  boolean isForFacts() {
+    return kind == Kind.FACTS || kind == Kind.SAVED_FACTS;
   }
 
   Question about(WindowRuns span) {
@@ -68,7 +70,7 @@ record Asked(
       case BUCKETS -> new LatencyBuckets.Of(span);
       case REPORT, CSV_REPORT -> new ReportQuestion(span, step, top, kind == Kind.CSV_REPORT);
       case SUMMARY -> new SummaryQuestion(span);
-      case FACTS -> new FactsQuestion(span, from + skipped, step, merchant, sources);
+      case FACTS, SAVED_FACTS -> new FactsQuestion(span, from + skipped, step, merchant, sources);
     };
   }
 }

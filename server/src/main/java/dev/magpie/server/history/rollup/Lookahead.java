@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the windows around a range hold of its events. Beside its own summaries, an answer depends
@@ -50,6 +51,7 @@ record Lookahead(
       boolean looksBack,
       WindowRuns earlier,
       WindowRuns later,
+      List<Redated> unpublished,
       BlindSpots blind,
       Hours hours,
       ArchiveWalk walk) {
@@ -57,6 +59,7 @@ record Lookahead(
     around.addAll(earlier.parts(hours));
     Predicate<Redated> maySample = part -> part.sampledOf(range, Set.of()) > 0;
     return walk.redatedIn(around, maySample.or(part -> part.blursEdgeOf(range)))
+        .thenApply(stored -> Stream.concat(stored.stream(), unpublished.stream()).toList())
         .thenApply(
             parts -> {
               LateEvents all = LateEvents.sum(parts.stream().map(Redated::held).toList());

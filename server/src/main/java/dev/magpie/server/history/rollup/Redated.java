@@ -1,5 +1,6 @@
 package dev.magpie.server.history.rollup;
 
+import dev.magpie.server.group.window.RedatedPart;
 import dev.magpie.summary.Blame;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.LateEvents.Strays;
@@ -11,7 +12,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What one stored range holds of other windows' events.
+ * What one stored range, or a group's part of an unpublished window, holds of other windows'
+ * events.
  *
  * @param held only what it says of windows outside the range
  * @param drifts the redated events that are not counted by their own window
@@ -26,23 +28,50 @@ record Redated(
     long sampled,
     Blame samplers) {
   static Redated of(RangeSummary summary, long horizon) {
-    Run windows = new Run(summary.from(), summary.to());
-    LateEvents all = summary.lateEvents();
+    return of(
+        new Run(summary.from(), summary.to()),
+        summary.redated(),
+        summary.lateEvents(),
+        summary.gaps(),
+        summary.sampled(),
+        summary.doubts().sampled(),
+        horizon);
+  }
+
+  static Redated of(RedatedPart part, long horizon) {
+    Run window = new Run(part.window(), part.window());
+    return of(
+        window, part.events(), part.late(), List.of(), part.sampled(), part.samplers(), horizon);
+  }
+
+  static Redated unknown(Gap gap) {
+    return new Redated(
+        new Run(gap.from(), gap.to()), LateEvents.NONE, List.of(), List.of(gap), 0, Blame.NONE);
+  }
+
+  private static Redated of(
+      Run windows,
+      long events,
+      LateEvents all,
+      List<Gap> gaps,
+      long sampled,
+      Blame samplers,
+      long horizon) {
     // Releases before 0.6 kept only their number.
     Strays unrecorded =
-        new Strays(summary.redated() - all.events(), summary.from() - horizon, summary.to() - 1);
+        new Strays(events - all.events(), windows.from() - horizon, windows.to() - 1);
     return new Redated(
         windows,
-        all.withoutOwnWindows(summary.from()),
+        all.withoutOwnWindows(windows.from()),
         Stream.of(
                 new Drift(Drift.Kind.LATE, windows, all.tooLate()),
                 new Drift(Drift.Kind.EARLY, windows, all.early()),
                 new Drift(Drift.Kind.UNRECORDED, windows, unrecorded))
             .filter(drift -> drift.events() > 0)
             .toList(),
-        summary.gaps(),
-        summary.sampled(),
-        summary.doubts().sampled());
+        gaps,
+        sampled,
+        samplers);
   }
 
   /**
@@ -56,6 +85,17 @@ record Redated(
     long strays =
         drifts.stream().filter(drift -> drift.mayBelongTo(range)).mapToLong(Drift::events).sum();
     return Math.min(sampled, strays + held.late().within(range.from(), range.to()).total());
+  }
+
+  /** At most so many of its events belong outside that range, in which it lies. */
+  long foreignTo(Run range) {
+    return held.late().within(Long.MIN_VALUE, range.from() - 1).total()
+        + drifts.stream().filter(one -> one.mayBeForeignTo(range)).mapToLong(Drift::events).sum();
+  }
+
+  /** For an unpublished part. One that is unknown may hold anything, whatever is published. */
+  boolean isAfter(long window) {
+    return windows.from() > window || !gaps.isEmpty();
   }
 
   /** Whether its children may tell better how many of its drifts' events belong to that range. */

@@ -13,6 +13,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.StoredSummary;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LogStore;
@@ -82,14 +83,22 @@ public final class Rollups {
    * @param latest the last window that is searched for the range's late events
    * @param isCurrent false if later ones than that may be published, unknown to this node
    * @param looksBack whether the windows before the range are searched for its early events
+   * @param unpublished what is saved in the windows that have no result yet
    */
   private record Posed(
-      Question question, long latest, boolean isCurrent, boolean looksBack, BlindSpots blind) {}
+      Question question,
+      long latest,
+      boolean isCurrent,
+      boolean looksBack,
+      BlindSpots blind,
+      List<Redated> unpublished) {}
 
   /** An answer stays good while new windows bring no late event of its range. */
   private record Known(Posed posed, Lookahead later, Answer answer) {
     long heapBytes() {
-      return later.heapBytes() + answer.heapBytes();
+      return posed.unpublished.stream().mapToLong(Redated::heapBytes).sum()
+          + later.heapBytes()
+          + answer.heapBytes();
     }
   }
 
@@ -103,6 +112,7 @@ public final class Rollups {
   private final PeriodSummaries periods;
   private final LargerNodes larger;
   private final Surroundings around;
+  private final UnpublishedWindows unpublishedWindows;
   private final ViewArchive views;
 
   // These belong to the loop.
@@ -128,6 +138,7 @@ public final class Rollups {
     this.archive = new Archive(context, documents, loop, turns, feed, past, loans);
     this.periods = new PeriodSummaries(context, archive, loop);
     this.around = new Surroundings(context, documents, feed, past, archive, this::spanOf);
+    this.unpublishedWindows = new UnpublishedWindows(context, loop, feed);
     this.larger = new LargerNodes(context, archive, this::askHere);
     this.views = new ViewArchive(context, feed, archive, past, this::spanOf);
   }
@@ -168,8 +179,17 @@ public final class Rollups {
   }
 
   /**
-   * For an answer that takes its counts from elsewhere. The merchant may be empty. Of the
-   * conditions, those on the source clear it of what only other sources have caused.
+   * For an answer that takes its counts from elsewhere, with the late events that results show. Of
+   * the conditions, those on the source clear it of what only other sources have caused.
+   */
+  public CompletableFuture<RangeFacts.Stepped> publishedFacts(
+      long from, long to, Step leastStep, Map<String, Set<String>> where) {
+    return facts(Kind.FACTS, from, from, to, leastStep, "", where);
+  }
+
+  /**
+   * The same for a verdict, with every late event that has a receipt. It asks the groups' owners.
+   * The merchant may be empty.
    */
   public CompletableFuture<RangeFacts.Stepped> facts(
       long from, long to, Step leastStep, String merchant, Map<String, Set<String>> where) {
@@ -184,9 +204,20 @@ public final class Rollups {
       Step leastStep,
       String merchant,
       Map<String, Set<String>> where) {
+    Kind kind = context.format() >= Version.UNPUBLISHED_LATE_SINCE ? Kind.SAVED_FACTS : Kind.FACTS;
+    return facts(kind, from, first, to, leastStep, merchant, where);
+  }
+
+  private CompletableFuture<RangeFacts.Stepped> facts(
+      Kind kind,
+      long from,
+      long first,
+      long to,
+      Step leastStep,
+      String merchant,
+      Map<String, Set<String>> where) {
     Set<String> sources = where.getOrDefault(Conditions.SOURCE, Set.of());
-    return ask(new Asked(
-            Kind.FACTS, from, to, leastStep, USUAL, merchant, 0, first - from, sources))
+    return ask(new Asked(kind, from, to, leastStep, USUAL, merchant, 0, first - from, sources))
         .thenApply(answer -> Json.read(answer.json(), RangeFacts.Stepped.class));
   }
 
@@ -272,11 +303,14 @@ public final class Rollups {
     long from = asked.from();
     long to = asked.to();
     // An objective's longest period may begin within an hour, which is then read whole.
-    checkLength(
-        from, to, asked.kind() == Kind.FACTS ? Hours.HOUR_MS / context.layout().windowMs() : 0);
+    checkLength(from, to, asked.isForFacts() ? Hours.HOUR_MS / context.layout().windowMs() : 0);
     // "Not published" is never said from a view that may lag.
     CompletableFuture<Long> published =
         to > feed.latest() ? feed.confirmedLatest() : completedFuture(to);
+    CompletableFuture<List<Redated>> saved =
+        asked.kind() == Kind.SAVED_FACTS
+            ? unpublishedWindows.redatedOf(asked.sources())
+            : completedFuture(List.of());
     return published
         .thenCompose(
             latest ->
@@ -287,17 +321,20 @@ public final class Rollups {
                         : around.examined().catchUp().thenApply(done -> true))
         .thenCompose(
             isCurrent ->
-                past.lookFor(from).thenComposeAsync(earliest -> answer(asked, isCurrent), loop));
+                past.lookFor(from)
+                    .thenCompose(earliest -> saved)
+                    .thenComposeAsync(unpublished -> answer(asked, isCurrent, unpublished), loop));
   }
 
   /** If windows expire while they are read, a second try names them as expired. */
-  private CompletableFuture<Answer> answer(Asked asked, boolean isCurrent) {
+  private CompletableFuture<Answer> answer(
+      Asked asked, boolean isCurrent, List<Redated> unpublished) {
     long oldest = archive.oldestKept();
-    return share(asked, isCurrent)
+    return share(asked, isCurrent, unpublished)
         .exceptionallyCompose(
             failure ->
                 archive.oldestKept() > Math.max(asked.from(), oldest)
-                    ? share(asked, isCurrent)
+                    ? share(asked, isCurrent, unpublished)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -311,19 +348,23 @@ public final class Rollups {
         : span;
   }
 
-  private CompletableFuture<Answer> share(Asked asked, boolean isCurrent) {
+  private CompletableFuture<Answer> share(
+      Asked asked, boolean isCurrent, List<Redated> unpublished) {
     WindowRuns span = spanOf(asked.from(), asked.to());
     Question question = asked.about(span);
     boolean hasExpired = span.expiredFrom() == span.from() && span.keptFrom() == span.end();
     boolean looksAhead =
         asked.tellsOfLateEvents() && !hasExpired && span.publishedEnd() == span.end();
+    // Up to here the summaries tell of late events, and from then on the groups.
+    long latest = looksAhead ? feed.latest() : span.publishedEnd() - 1;
     Posed posed =
         new Posed(
             question,
-            looksAhead ? feed.latest() : Long.MIN_VALUE,
+            looksAhead ? latest : Long.MIN_VALUE,
             isCurrent,
-            asked.tellsOfEarlyEvents() && !hasExpired,
-            around.blindSpotsFrom(span.from()));
+            asked.isForFacts() && !hasExpired,
+            around.blindSpotsFrom(span.from()),
+            unpublished.stream().filter(part -> part.isAfter(latest)).toList());
     Known known = answers.getIfPresent(question);
     if (known != null && known.posed.equals(posed)) {
       return completedFuture(known.answer);
@@ -397,6 +438,7 @@ public final class Rollups {
             posed.looksBack,
             earlier,
             later,
+            posed.unpublished,
             posed.blind,
             Hours.of(context),
             walk)

@@ -2,6 +2,9 @@ package dev.magpie.server.history.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.RangeFacts;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LogStore;
@@ -11,6 +14,7 @@ import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Gap;
+import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +100,28 @@ public final class Surroundings {
               gaps.removeIf(Gap::whole);
               return blindSpotsFrom(from).unexamined(gaps);
             });
+  }
+
+  /**
+   * Leaves out the foreign events of the windows that a view lacks, since it has not counted them.
+   * If their summaries cannot tell, the facts stay as they are.
+   */
+  public CompletableFuture<RangeFacts> narrowedToView(RangeFacts facts, List<Missing> gaps) {
+    if (facts.foreignEvents() == 0 || gaps.stream().noneMatch(Missing::whole)) {
+      return completedFuture(facts);
+    }
+    Run range = new Run(facts.from(), facts.to());
+    List<FixedRange> parts = new ArrayList<>();
+    for (Windows included : facts.includedDespite(gaps)) {
+      WindowRuns span = spans.apply(included.from(), included.to());
+      if (!span.missing(List.of()).isEmpty()) {
+        return completedFuture(facts);
+      }
+      parts.addAll(span.parts(Hours.of(context)));
+    }
+    return walking(walk -> walk.redatedIn(parts, part -> part.blursEdgeOf(range)))
+        .thenApply(all -> all.stream().mapToLong(part -> part.foreignTo(range)).sum())
+        .handle((events, failure) -> failure == null ? facts.withForeignAtMost(events) : facts);
   }
 
   /** For a walk that folds nothing, and so need not wait its turn. */
