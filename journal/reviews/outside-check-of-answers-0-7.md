@@ -11,7 +11,7 @@ Someone who had not written [the change](../decisions/history/doubt-once.md) tri
 | `complete_only` passed a filtered view that lacked most of its events. | [Fixed](../bugs/0.7/answers/filtered-view-passes-with-late-events.md) |
 | Two misdated batches left later objectives unproven. | [Fixed](../bugs/0.7/answers/absurd-time-stretches-early-span.md) |
 | Early events in a partial window gave `met`. | [Fixed](../bugs/0.7/answers/early-events-in-partial-window.md) |
-| Late events with a receipt are left out until their window's result. | [Open](../bugs/open/late-events-before-their-result.md) |
+| Late events with a receipt are left out until their window's result. | [Fixed for verdicts](../bugs/0.7/answers/verdict-omits-saved-late-events.md), and [open](../bugs/open/late-events-before-their-result.md) for other ranges |
 | An objective on one source was `met` over an outage in which that source began. | It came from clearing answers of other sources' doubt, and went to that work. |
 | A source with 0.2% of the traffic that a result names as behind is `met`. | Left. It is within the 1% that marks nothing. |
 | Other sources' late events widen an objective on one source. | Left. Summaries do not record late events by source. |

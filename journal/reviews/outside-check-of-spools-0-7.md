@@ -51,4 +51,4 @@ Its leads, by reading: Java may keep its folder after a change of user too. On a
 
 It also saw that e61f57f7 loosened `SpoolRulesIT.theFirstGreetingCorrectsTheDatesOfSpooledEvents`, which had demanded a batch from memory beside one from the spool.
 By reading, that demand was wrong. All 90 events have files before the greeting. By [rule 4](../../docs/design/spool.md#rules), a batch that has its file is left to the backlog if the disk takes over a second, so a right client on a busy machine may send all from the spool.
-The test still demands each event once and with its right date, whichever way it went. It no longer proves that the way from memory was taken; that needs a test which controls the disk's pace, and none was written.
+The test still demands each event once and with its right date, whichever way it went. It then no longer proved that the way from memory was taken. [It does again](review-of-replaced-tests-0-7.md#what-was-weaker).

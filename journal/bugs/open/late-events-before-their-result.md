@@ -1,9 +1,9 @@
-# A verdict leaves out late events whose window has no result yet
+# A rollup leaves out late events whose window has no result yet
 
-Status: open. A range learns of a late event only from the result of the window in which it counts.
+Status: open for rollups, series, histories, reports, queries and breakdowns. [Verdicts are fixed](../0.7/answers/verdict-omits-saved-late-events.md).
 
-An outside test found it. For 7.7 s after the receipt for 500 late failures, their range was `met` with no bad request, and passed `complete_only`. The next result put that right.
+An outside test found it. For 7.7 s after the receipt for 500 late events, their range had `late_events` 0 as exact, and passed `complete_only`. The next result put that right. The reference says that `late_events` is of published windows, but that of 0.6.0 spoke of saved events.
 
-No fix was tried. Each answer would have to ask every group's owner for the late events of its open windows, so no range could be judged while any group has no owner. A batch that arrives just after the answer would be left out all the same.
+A fix is possible, and was not built: these answers could ask the groups' owners, as verdicts do. [The decision](../../decisions/history/asking-owners-for-late-events.md) says what they would lose by it.
 
-`HiddenLateScenariosTest.aLateEventIsInItsRangesBoundsAsSoonAsItIsSaved` shows it.
+`HiddenLateScenariosTest.aRollupCountsALateEventAsSoonAsItIsSaved` is expected to fail.

@@ -1,6 +1,6 @@
 # A finding said that half of a window's requests had failed, when none had
 
-Status: fixed in 0.7 for labels. [A region's change](../../open/region-change-repeats-figure.md) is open.
+Status: fixed in 0.7, and so is [a region's change](region-change-repeats-figure.md).
 
 An outside check of the record under faults found it in 0.6.0. An endpoint failed and recovered just as a large sender died, so a minute of windows was cut short. 11 of 14 findings gave `now: 0.5` for a window with 0 failures of 400.
 

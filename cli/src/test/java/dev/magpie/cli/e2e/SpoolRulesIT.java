@@ -24,10 +24,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The part of the conformance suite in which a client with a spool meets a scripted node. */
 @EndToEnd(cores = 2)
@@ -452,11 +454,37 @@ class SpoolRulesIT {
     assertSavedOnce();
   }
 
-  /** The first events are only in files by then, and the last also in memory. */
+  /**
+   * The first events are only in files by then, and the last also in memory. A client sends those
+   * from their files too if the disk takes over a second, so it may need another round to show the
+   * way from memory. The dates must be right in every round.
+   */
   @ParameterizedTest
   @EnumSource(names = {"PYTHON", "NODE"})
   void theFirstGreetingCorrectsTheDatesOfSpooledEvents(Language language) throws Exception {
     long beganMs = System.currentTimeMillis();
+    for (int round = 1; round <= 3 && !hasComeFromMemory(); round++) {
+      node.turnAway();
+      spoolByAWrongClockAndSend(language);
+
+      long endedMs = System.currentTimeMillis();
+      long tookMs = endedMs - beganMs;
+      assertThat(node.saved())
+          .hasSize(90 * round)
+          .containsAll(recorded)
+          .allMatch(event -> Math.abs(event.timeMs() - endedMs) < 2 * tookMs);
+    }
+
+    assertThat(withEvents())
+        .extracting(batch -> batch.retryInfo().comesFromSpool())
+        .contains(true, false);
+  }
+
+  private boolean hasComeFromMemory() {
+    return withEvents().stream().anyMatch(batch -> !batch.retryInfo().comesFromSpool());
+  }
+
+  private void spoolByAWrongClockAndSend(Language language) throws Exception {
     ProcessBuilder command = ClientProcess.command(language, node.url(), "", 100, 3_600_000);
     command.environment().put("DRIVER_SPOOL", spool.toString());
     ClientProcess client = start(command);
@@ -471,14 +499,67 @@ class SpoolRulesIT {
 
     serve(node::save);
     awaitDrained(client, Counts.onlySaved(90));
+  }
 
-    long endedMs = System.currentTimeMillis();
-    long tookMs = endedMs - beganMs;
-    assertThat(withEvents()).anyMatch(batch -> batch.retryInfo().comesFromSpool());
-    assertThat(node.saved())
-        .hasSize(90)
-        .containsAll(recorded)
-        .allMatch(event -> Math.abs(event.timeMs() - endedMs) < 2 * tookMs);
+  @ParameterizedTest
+  @EnumSource
+  void whatWasSpooledForAWrongAddressIsSentOnceThatIsCorrected(Language language) throws Exception {
+    leaveFilesForAnotherAddress(language);
+
+    serve(node::save);
+    awaitDrained(start(language), Counts.onlySaved(10));
+
+    assertSavedOnce();
+  }
+
+  /** The client sees just what it sees in the test above, so both cannot pass. */
+  @Test
+  @ExpectedToFail(
+      value = "Files from before the first greeting do not say which cluster they are for",
+      withExceptions = AssertionError.class)
+  void whatWasSpooledForAClusterThatNeverGreetedGoesToNoOther() throws Exception {
+    leaveFilesForAnotherAddress(Language.PYTHON);
+
+    sendOneAndWhateverIsLeft();
+
+    assertThat(node.saved()).doesNotContainAnyElementsOf(recorded);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy of a file that was not sent yet looks like a file that was never sent",
+      withExceptions = AssertionError.class)
+  void aFileThatIsRestoredFromACopyCountsOnce(@TempDir Path backup) throws Exception {
+    leaveFilesForAnotherAddress(Language.PYTHON);
+    SpoolFiles.copy(spool, backup);
+    sendOneAndWhateverIsLeft();
+
+    SpoolFiles.copy(backup, spool);
+    sendOneAndWhateverIsLeft();
+
+    assertThat(node.saved()).containsOnlyOnceElementsOf(recorded);
+  }
+
+  /** Of ten events. Nothing has answered there. */
+  private void leaveFilesForAnotherAddress(Language language) throws Exception {
+    try (StubNode away = new StubNode()) {
+      ProcessBuilder command = command(language, "", ClientProcess.USUAL_BUFFER);
+      command.command().replaceAll(word -> word.replace(node.url(), away.url()));
+      ClientProcess client = start(command);
+      record(client, 10);
+      client.closeWithin(Eventually.LIMIT_MS);
+      client.exit();
+    }
+  }
+
+  private void sendOneAndWhateverIsLeft() throws Exception {
+    serve(node::save);
+    ClientProcess client = start(Language.PYTHON);
+    client.record("own", "eu", 1, false);
+    client.flush();
+    eventually(() -> assertThat(files()).isEmpty());
+    client.closeWithin(Eventually.LIMIT_MS);
+    client.exit();
   }
 
   /** With 2,000 events spooled, which is twice its buffer. */

@@ -1,0 +1,23 @@
+# A spool's file that is restored from a copy counts again
+
+Status: open. No fix is possible with bounded memory. Those who wrote [the locks](../../decisions/clients/spool-ownership.md) found it by reading.
+
+A `.sent` file has its batch's name, so its copy is a retry, or `unknown` after a day. A `.new` file gets its name only when it is sent. So a copy of it that comes back after it was drained takes a second name, and counts twice.
+
+## Why no fix is possible
+
+Take two runs. In both a host writes a file, and its disk is copied block by block. In the first the file is drained, and a year later the copy is put back. In the second the host dies at once, and a year later the copy is put back.
+The guide promises that events which were never sent can wait for any time, so the second run must count them, and the first must not. The client has the same disk in both, with the same inodes and times. So only the cluster could tell, by a record of every file that it ever took, kept for ever. Any sender could grow that without limit, and a cluster that was restored from a backup would lack it.
+
+## What would narrow it
+
+Neither was built, and nobody else has checked this argument.
+
+| Option | What it costs |
+|---|---|
+| Number each file when it is written, so that a copy within a day is a retry | A group remembers 1,024 numbers of a session, and an outage leaves thousands of files, which several heirs send in any order. With a session for each file, the cluster would keep up to 40 new sessions a second for each process, for a day. It changes all three clients and the rule for retries. |
+| Note the file's inode in it, and refuse one whose inode has changed | It misses snapshots, and drops the events of a spool that was moved to another disk. |
+
+## Test
+
+`SpoolRulesIT.aFileThatIsRestoredFromACopyCountsOnce` is expected to fail. It uses Python; all three clients follow the same protocol.
