@@ -52,7 +52,9 @@ public final class RowCounts {
    */
   public void addAll(byte[] text, int[] keys, int[] events, int size, int[] spare) {
     for (int i = 0; i < size; i++) {
-      spare[i] = placement.columnOf(text, keys[i] >>> Byte.SIZE, keys[i] & 0xFF) - firstColumn;
+      if (events[i] > 0) {
+        spare[i] = placement.columnOf(text, keys[i] >>> Byte.SIZE, keys[i] & 0xFF) - firstColumn;
+      }
     }
     for (int i = 0; i < queues.length && size >= queues.length; i++) {
       queues[i].fetchRoomFor(1 + 3 * size / (2 * queues.length));

@@ -33,7 +33,7 @@ final class BatchTally {
 
   /** Each region's recorder gets its values in the events' order. */
   Outcomes record(String source) {
-    int[] small = batch.counted() == events.size() ? events.smallLatenciesUs() : null;
+    int[] small = events.smallLatenciesUs();
     if (small != null) {
       addSmall(small);
     }
@@ -55,11 +55,14 @@ final class BatchTally {
     int size = events.size();
     int[] atHome = batch.memory.values(size);
     System.arraycopy(latenciesUs, 0, atHome, 0, size);
+    int count = batch.counted();
+    for (int event = 0, end = count < size ? size : 0; event < end; event++) {
+      atHome[event] = batch.counts(event) ? atHome[event] : -1;
+    }
     int[] roaming = events.roamingEvents();
     int[] regionOf = events.roamingRegions();
-    int count = size;
     for (int i = 0, end = events.roamingCount(); i < end; i++) {
-      if (regionOf[i] != events.homeRegion()) {
+      if (regionOf[i] != events.homeRegion() && atHome[roaming[i]] >= 0) {
         addOne(regionOf(regionOf[i]), roaming[i], atHome[roaming[i]]);
         atHome[roaming[i]] = -1;
         count--;

@@ -39,6 +39,22 @@ final class BatchView {
     counted--;
   }
 
+  /** Leaves out all events but those of {@code [fromMs, endMs)}. None may be left out yet. */
+  void keepTimes(long fromMs, long endMs) {
+    int size = events.size();
+    long[] timesMs = events.timesMs();
+    int[] all = events.merchants();
+    int[] kept = memory.merchants(size);
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      boolean isWithin = timesMs[i] >= fromMs && timesMs[i] < endMs;
+      kept[i] = isWithin ? all[i] : NOBODY;
+      count += isWithin ? 1 : 0;
+    }
+    merchants = kept;
+    counted = count;
+  }
+
   boolean counts(int event) {
     return merchants[event] != NOBODY;
   }

@@ -188,7 +188,12 @@ public final class WindowRecorder {
     int regionsBefore = regions.size();
     measured = false;
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
-      placeByTime(batch, entry);
+      // Every sender's last batch of a window comes this way, while the result waits.
+      if (entry.open().redatesAny(head, layout)) {
+        placeByTime(batch, entry);
+      } else {
+        batch.keepTimes(layout.startOf(window), layout.endOf(window));
+      }
     }
     if (batch.counted() > 0) {
       String source = head.id().source();

@@ -30,8 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WindowRecorderTest {
   /** A group is one row, several rows, and a part of a row. */
   @ParameterizedTest
-  @CsvSource({"4, 4", "8, 2", "1, 3"})
-  void theOwnerAndAReplayPutEachEventWhereTheLayoutSays(int spread, int groups) {
+  @CsvSource({"4, 4, 34", "8, 2, 34", "1, 3, 34", "4, 4, 24", "1, 3, 24"})
+  void theOwnerAndAReplayPutEachEventWhereTheLayoutSays(int spread, int groups, int latencyBits) {
     Layout layout = new Layout(1000, 16, spread, groups);
     FoldSettings settings = FoldSettings.of(16, spread);
     OpenWindows open = new OpenWindows(5, 6);
@@ -54,7 +54,7 @@ class WindowRecorderTest {
         for (int left = random.nextInt(1000); left > 0; left--) {
           String merchant = "m" + random.nextInt(1 << random.nextInt(11));
           String region = "r" + random.nextInt(1 << random.nextInt(3));
-          long latencyUs = random.nextLong(1L << random.nextInt(34));
+          long latencyUs = random.nextLong(1L << random.nextInt(latencyBits));
           long timeMs = fromMs + random.nextInt(300);
           int shard = layout.shardOf(source, merchant);
           if (layout.groupOf(shard) == 1) {
