@@ -30,16 +30,16 @@ final class CellRange {
   }
 
   /** Takes unsigned bytes, one for each cell. */
-  void add(byte[] bytes) {
-    int from = 0;
-    int to = bytes.length;
-    while (to > 0 && bytes[to - 1] == 0) {
+  void add(byte[] bytes, int offset, int length) {
+    int from = offset;
+    int to = offset + length;
+    while (to > from && bytes[to - 1] == 0) {
       to--;
     }
     while (from < to && bytes[from] == 0) {
       from++;
     }
-    for (int i = from, at = from < to ? cover(from, to - from) : 0; i < to; i++) {
+    for (int i = from, at = from < to ? cover(from - offset, to - from) : 0; i < to; i++) {
       counts[at++] += bytes[i] & 0xFF;
     }
   }

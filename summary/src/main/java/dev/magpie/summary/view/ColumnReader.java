@@ -4,86 +4,102 @@ import dev.magpie.summary.view.EventColumns.Column;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
 
 /**
- * Turns a column's numbers into what they stand for. A listed value is made once, and a batch's own
- * again only if many others came between. Not thread-safe.
+ * Turns a column's numbers into the recorder's own, which are above 0. A listed value is looked at
+ * once, and a batch's own again only if many others came between. Not thread-safe.
  */
-final class ColumnReader<T, V> {
+final class ColumnReader<T> {
   private static final int OWN_PLACES = 64;
+  private static final int NO_VALUE = -1;
+  private static final int[] NO_LIST = {0};
 
-  private final IntFunction<@Nullable V[]> newArray;
-  private final Function<T, V> ofListed;
-  private final Function<T, V> ofOwn;
-  private final ToLongFunction<V> bytesOf;
-  private final Map<Long, @Nullable V[]> byList = new HashMap<>();
+  private final ToIntFunction<T> ofListed;
+  private final ToIntFunction<T> ofOwn;
+  // 0 stands for a rank that has not come yet.
+  private final Map<Long, int[]> byList = new HashMap<>();
   private final int[] ownNumbers = new int[OWN_PLACES];
-  private final @Nullable V[] own;
+  private final int[] own = new int[OWN_PLACES];
   private long bytes;
 
-  ColumnReader(
-      IntFunction<@Nullable V[]> newArray,
-      Function<T, V> ofListed,
-      Function<T, V> ofOwn,
-      ToLongFunction<V> bytesOf) {
-    this.newArray = newArray;
+  /** In each read, all calls of the first come before those of the second. */
+  ColumnReader(ToIntFunction<T> ofListed, ToIntFunction<T> ofOwn) {
     this.ofListed = ofListed;
     this.ofOwn = ofOwn;
-    this.bytesOf = bytesOf;
-    this.own = newArray.apply(OWN_PLACES);
   }
 
-  /** For the events from {@code first} on. Those that are skipped or have no value get null. */
-  @Nullable V[] read(Column<T> column, int first, boolean[] skipped) {
-    @Nullable V[] out = newArray.apply(skipped.length);
-    @Nullable V[] listed = listedOf(column);
+  /** Writes a number for each picked event, from {@code at} on, and 0 if it has no value. */
+  void read(Column<T> column, Picked picked, int[] out, int at) {
+    int[] listed = listedOf(column);
     int[] numbers = column.numbers();
+    int[] events = picked.events;
+    int[] unknown = picked.spare;
     int listedCount = column.listed();
-    Arrays.fill(ownNumbers, -1);
-    for (int i = 0; i < out.length; i++) {
-      int number = numbers[first + i];
-      if (skipped[i] || number < 0) {
-        continue;
+    int count = 0;
+    // It has no branch, so that the misses of the cache overlap.
+    for (int i = 0; i < picked.count; i++) {
+      int number = numbers[events[i]];
+      int isListed = ((number - listedCount) & ~number) >> 31;
+      int known = listed[number & isListed] & isListed;
+      out[at + i] = known;
+      unknown[count] = i;
+      count += (known - 1) >>> 31;
+    }
+    int ownCount = 0;
+    for (int i = 0; i < count; i++) {
+      int number = numbers[events[unknown[i]]];
+      if (Integer.compareUnsigned(number, listedCount) < 0) {
+        out[at + unknown[i]] = ofRank(column, number, listed);
+      } else {
+        unknown[ownCount++] = unknown[i];
       }
-      V known = number < listedCount ? listed[number] : null;
-      out[i] = known != null ? known : make(column, number, listed);
     }
-    return out;
+    readOwn(column, picked, ownCount, out, at);
   }
 
-  private @Nullable V make(Column<T> column, int number, @Nullable V[] listed) {
-    if (number < column.listed()) {
-      V made = ofListed.apply(column.values().apply(number));
-      bytes += bytesOf.applyAsLong(made);
-      listed[number] = made;
-      return made;
+  private int ofRank(Column<T> column, int rank, int[] listed) {
+    if (listed[rank] == 0) {
+      listed[rank] = ofListed.applyAsInt(column.values().apply(rank));
     }
-    int place = number % OWN_PLACES;
-    if (ownNumbers[place] != number) {
-      ownNumbers[place] = number;
-      own[place] = ofOwn.apply(column.values().apply(number));
-    }
-    return own[place];
+    return listed[rank];
   }
 
-  private @Nullable V[] listedOf(Column<T> column) {
+  private void readOwn(Column<T> column, Picked picked, int count, int[] out, int at) {
+    Arrays.fill(ownNumbers, NO_VALUE);
+    own[NO_VALUE & (OWN_PLACES - 1)] = 0;
+    int[] numbers = column.numbers();
+    for (int i = 0; i < count; i++) {
+      int number = numbers[picked.events[picked.spare[i]]];
+      int place = number & (OWN_PLACES - 1);
+      if (ownNumbers[place] != number) {
+        ownNumbers[place] = number;
+        own[place] = number == NO_VALUE ? 0 : ofOwn.applyAsInt(column.values().apply(number));
+      }
+      out[at + picked.spare[i]] = own[place];
+    }
+  }
+
+  private int[] listedOf(Column<T> column) {
     if (column.listed() == 0) {
-      return own;
+      return NO_LIST;
     }
-    @Nullable V[] known = byList.computeIfAbsent(column.listId(), id -> newArray.apply(0));
+    int[] known = byList.getOrDefault(column.listId(), new int[0]);
     if (known.length < column.listed()) {
-      bytes += 96 + 4L * (column.listed() - known.length);
+      bytes += 96 + (long) Integer.BYTES * (column.listed() - known.length);
       known = Arrays.copyOf(known, column.listed());
       byList.put(column.listId(), known);
     }
     return known;
   }
 
+  /** Some may be 0. */
+  void forEachListed(IntConsumer visitor) {
+    byList.values().forEach(known -> Arrays.stream(known).forEach(visitor));
+  }
+
   long heapBytes() {
-    return bytes;
+    return 640 + bytes;
   }
 }

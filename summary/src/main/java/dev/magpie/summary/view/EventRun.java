@@ -3,154 +3,231 @@ package dev.magpie.summary.view;
 import dev.magpie.summary.view.EventColumns.Column;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * A few consecutive events of a batch, which all of a recorder's views count in turn. A column is
- * read when the first of them needs it. No array may be changed.
+ * The events that a recorder has read and not yet counted, in those columns that its views need.
+ * Each view counts all of them in its turn, while its rows are in the cache. Not thread-safe.
  */
 final class EventRun {
-  /** So few that they stay in the cache, and that a recorder cannot grow much between two runs. */
-  static final int MAX_LENGTH = 256;
+  private final Texts texts;
+  // The labels come first.
+  private final List<String> keys;
+  private final int labelKeys;
+  private final boolean keepsAllLabels;
+  private final boolean hasObjectives;
+  private final boolean hasHistograms;
+  private final int eventBytes;
+  private final Tuples tuples;
+  private final ColumnReader<String> names;
+  private final TextSieve sieve;
+  private final ColumnReader<String> merchants;
+  // Of the texts that the readers had kept at the last sweep.
+  private long listedBytes;
 
-  static final Value[] ALL_ABSENT = filledWith(Value.ABSENT);
-  static final @Nullable Value[] NO_UNITS = new Value[MAX_LENGTH];
-  static final long[] NO_AMOUNTS = new long[MAX_LENGTH];
+  int size;
+  boolean[] failed = {};
+  final SomeEvents failures = new SomeEvents();
+  // For objectives.
+  private long[] latenciesUs = {};
+  // For the other views. An event without an amount has the absent unit, and 0.
+  char[] cells = {};
+  int[] units = {};
+  long[] amounts = {};
+  final SomeEvents payments = new SomeEvents();
+  // For each key.
+  private final int[][] values;
 
-  final boolean[] failed;
+  /** For the built-in view: the key of each event's first label, of its second, and so on. */
+  long[][] labels = {};
 
-  /** Once {@link #units} has been called. An event without an amount has 0. */
-  long[] amounts = NO_AMOUNTS;
+  /** How many of those are in use. */
+  int labelPlaces;
 
-  private final EventColumns batch;
-  private final @Nullable Column<byte[]> labels;
-  private final ColumnReaders readers;
-  private final int first;
-  private final boolean[] leftOut;
-  private final Map<String, Value[]> byKey = new HashMap<>();
-  private int @Nullable [] events;
-  private int @Nullable [] cells;
-  private @Nullable Tuple @Nullable [] tuples;
-  private @Nullable Value @Nullable [] units;
-
-  EventRun(EventColumns batch, BitSet failed, ColumnReaders readers, int first) {
-    int length = Math.min(MAX_LENGTH, batch.size() - first);
-    this.batch = batch;
-    this.labels = batch.labels();
-    this.readers = readers;
-    this.first = first;
-    this.failed = flagsOf(failed, first, length);
-    this.leftOut = flagsOf(batch.leftOut(), first, length);
+  EventRun(List<View> views, Texts texts) {
+    List<String> all =
+        views.stream().flatMap(view -> view.selection().keys().stream()).distinct().toList();
+    List<String> named = all.stream().filter(Selection::isLabel).toList();
+    this.texts = texts;
+    this.keys = Stream.concat(named.stream(), all.stream()).distinct().toList();
+    this.labelKeys = named.size();
+    this.keepsAllLabels = views.stream().anyMatch(View::hasEachLabel);
+    this.hasObjectives = views.stream().anyMatch(View::isObjective);
+    this.hasHistograms = !views.stream().allMatch(View::isObjective);
+    this.values = new int[keys.size()][0];
+    this.eventBytes =
+        1 + (hasObjectives ? 8 : 0) + (hasHistograms ? 14 : 0) + Integer.BYTES * values.length;
+    this.tuples = new Tuples(texts, named, keepsAllLabels);
+    this.names = new ColumnReader<>(texts::numberOf, texts::numberOf);
+    this.sieve = new TextSieve(views, Selection.MERCHANT);
+    this.merchants =
+        new ColumnReader<>(
+            texts::numberOf, name -> sieve.mayNeed(name) ? texts.numberOf(name) : Texts.ABSENT);
   }
 
-  private static boolean[] flagsOf(BitSet events, int first, int length) {
-    boolean[] flags = new boolean[length];
-    BitSet some = events.get(first, first + length);
-    for (int at = some.nextSetBit(0); at >= 0; at = some.nextSetBit(at + 1)) {
-      flags[at] = true;
-    }
-    return flags;
+  /** The number of each event's text for a field or a label. */
+  int[] valuesOf(String key) {
+    return values[keys.indexOf(key)];
   }
 
-  private static Value[] filledWith(Value value) {
-    Value[] values = new Value[MAX_LENGTH];
-    Arrays.fill(values, value);
-    return values;
-  }
-
-  int length() {
-    return leftOut.length;
-  }
-
-  /**
-   * Those that are not left out. The other columns have nothing for the rest. Once the units are
-   * read, the events with an amount come last, which spares the processor many wrong guesses.
-   */
-  int[] events() {
-    if (events == null) {
-      int[] all = new int[length() + 1];
-      int count = 0;
-      @Nullable Value[] known = units == null ? NO_UNITS : units;
-      for (int i = 0; i < length(); i++) {
-        all[count] = i;
-        count += known[i] == null && !leftOut[i] ? 1 : 0;
-      }
-      for (int i = 0; i < length(); i++) {
-        all[count] = i;
-        count += known[i] == null ? 0 : 1;
-      }
-      events = Arrays.copyOf(all, count);
-    }
-    return events;
-  }
-
-  boolean hasLabels() {
-    return labels != null;
-  }
-
-  int[] cells() {
-    if (cells == null) {
-      cells = new int[length()];
-      for (int i = 0; i < cells.length; i++) {
-        cells[i] = CellRange.cellOf(batch.latencyUs(first + i));
-      }
-    }
-    return cells;
-  }
-
-  /** The cells of an objective. */
-  int[] outcomesUnder(long underUs) {
-    int[] outcomes = new int[length()];
-    for (int i = 0; i < outcomes.length; i++) {
-      int ifQuick = failed[i] ? CellRange.ONLY_FAILED : CellRange.GOOD;
-      outcomes[i] = batch.latencyUs(first + i) > underUs ? CellRange.SLOW : ifQuick;
+  /** The cells of an objective, for the turn's events. */
+  char[] outcomesUnder(long underUs, Turn turn) {
+    char[] outcomes = turn.outcomes;
+    for (int i = 0; i < turn.count; i++) {
+      int isSlow = (int) ((underUs - latenciesUs[turn.from + i]) >> 63);
+      int ifQuick = failed[turn.from + i] ? CellRange.ONLY_FAILED : CellRange.GOOD;
+      outcomes[i] = (char) ((CellRange.SLOW & isSlow) | (ifQuick & ~isSlow));
     }
     return outcomes;
   }
 
-  @Nullable Tuple[] tuples() {
-    if (tuples == null) {
-      tuples = labels == null ? new Tuple[length()] : readers.tuples.read(labels, first, leftOut);
-    }
-    return tuples;
-  }
-
-  /** Null for an event without an amount. */
-  @Nullable Value[] units() {
-    if (units == null) {
-      events = null;
-      Column<String> column = batch.units();
-      units = column == null ? NO_UNITS : readers.names.read(column, first, leftOut);
-      amounts = column == null ? NO_AMOUNTS : new long[length()];
-      for (int i = 0; column != null && i < length(); i++) {
-        amounts[i] = units[i] == null ? 0 : batch.amount(first + i);
+  /** Adds these events of the batch, which has those failures. */
+  void read(EventColumns batch, BitSet failedInBatch, Picked picked) {
+    makeRoom(size + picked.count);
+    readFailures(failedInBatch, picked);
+    readLatencies(batch, picked);
+    readLabels(batch, picked);
+    for (int key = labelKeys; key < keys.size(); key++) {
+      switch (keys.get(key)) {
+        case Selection.REGION -> names.read(batch.regions(), picked, values[key], size);
+        case Selection.MERCHANT -> merchants.read(batch.merchants(), picked, values[key], size);
+        default ->
+            Arrays.fill(values[key], size, size + picked.count, texts.numberOf(batch.source()));
       }
     }
-    return units;
-  }
-
-  /** Of a field or a label. */
-  Value[] valuesOf(String key) {
-    return byKey.computeIfAbsent(key, this::read);
-  }
-
-  private Value[] read(String key) {
-    return switch (key) {
-      case Selection.SOURCE -> filledWith(Value.of(batch.source()));
-      case Selection.REGION -> readers.names.read(batch.regions(), first, leftOut);
-      case Selection.MERCHANT -> readers.merchants.read(batch.merchants(), first, leftOut);
-      default -> labelValues(readers.keys.indexOf(key));
-    };
-  }
-
-  private Value[] labelValues(int index) {
-    @Nullable Tuple[] all = tuples();
-    Value[] values = new Value[length()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = all[i] == null ? Value.ABSENT : all[i].named[index];
+    if (hasHistograms) {
+      readAmounts(batch, picked);
     }
-    return values;
+    size += picked.count;
+  }
+
+  private void makeRoom(int events) {
+    if (failed.length < events) {
+      int length = Math.max(events, 3 * failed.length / 2);
+      failed = Arrays.copyOf(failed, length);
+      latenciesUs = Arrays.copyOf(latenciesUs, hasObjectives ? length : 0);
+      cells = Arrays.copyOf(cells, hasHistograms ? length : 0);
+      units = Arrays.copyOf(units, cells.length);
+      amounts = Arrays.copyOf(amounts, cells.length);
+      Arrays.setAll(values, key -> Arrays.copyOf(values[key], length));
+      Arrays.setAll(labels, place -> Arrays.copyOf(labels[place], length));
+    }
+  }
+
+  private void readFailures(BitSet failedInBatch, Picked picked) {
+    Arrays.fill(failed, size, size + picked.count, false);
+    int last = picked.events[picked.count - 1];
+    int i = 0;
+    for (int event = failedInBatch.nextSetBit(picked.events[0]);
+        event >= 0 && event <= last;
+        event = failedInBatch.nextSetBit(event + 1)) {
+      while (picked.events[i] < event) {
+        i++;
+      }
+      if (picked.events[i] == event) {
+        failed[size + i] = true;
+        failures.makeRoom(1);
+        failures.events[failures.count++] = size + i;
+      }
+    }
+  }
+
+  private void readLatencies(EventColumns batch, Picked picked) {
+    for (int i = 0; i < picked.count; i++) {
+      long latencyUs = batch.latencyUs(picked.events[i]);
+      if (hasObjectives) {
+        latenciesUs[size + i] = latencyUs;
+      }
+      if (hasHistograms) {
+        cells[size + i] = (char) CellRange.cellOf(latencyUs);
+      }
+    }
+  }
+
+  private void readLabels(EventColumns batch, Picked picked) {
+    Column<byte[]> column = keepsAllLabels || labelKeys > 0 ? batch.labels() : null;
+    if (column == null) {
+      for (int key = 0; key < labelKeys; key++) {
+        Arrays.fill(values[key], size, size + picked.count, Texts.ABSENT);
+      }
+      clearLabels(0, size, size + picked.count);
+      return;
+    }
+    tuples.read(column, picked);
+    for (int key = 0; key < labelKeys; key++) {
+      tuples.copyValues(key, values[key], size);
+    }
+    int places = keepsAllLabels ? tuples.mostLabels() : 0;
+    if (places > labelPlaces) {
+      long[][] old = labels;
+      labels = new long[Math.max(places, old.length)][];
+      Arrays.setAll(labels, place -> place < old.length ? old[place] : new long[failed.length]);
+      int firstNew = labelPlaces;
+      labelPlaces = places;
+      clearLabels(firstNew, 0, size);
+    }
+    for (int place = 0; place < places; place++) {
+      tuples.copyLabels(place, labels[place], size);
+    }
+    clearLabels(places, size, size + picked.count);
+  }
+
+  private void clearLabels(int firstPlace, int from, int to) {
+    for (int place = firstPlace; place < labelPlaces; place++) {
+      Arrays.fill(labels[place], from, to, Turn.NO_KEY);
+    }
+  }
+
+  private void readAmounts(EventColumns batch, Picked picked) {
+    Arrays.fill(amounts, size, size + picked.count, 0);
+    Column<String> column = batch.units();
+    if (column == null) {
+      Arrays.fill(units, size, size + picked.count, Texts.ABSENT);
+      return;
+    }
+    names.read(column, picked, units, size);
+    payments.makeRoom(picked.count);
+    int[] paying = payments.events;
+    int end = payments.count;
+    for (int event = size; event < size + picked.count; event++) {
+      paying[end] = event;
+      end += -units[event] >>> 31;
+    }
+    for (int at = payments.count; at < end; at++) {
+      amounts[paying[at]] = batch.amount(picked.events[paying[at] - size]);
+    }
+    payments.count = end;
+  }
+
+  void clear() {
+    size = 0;
+    labelPlaces = 0;
+    failures.count = 0;
+    payments.count = 0;
+  }
+
+  /** Sets the texts that it needs for later batches. It must be empty, and so must the set. */
+  void mark(BitSet used) {
+    tuples.mark(used);
+    merchants.forEachListed(used::set);
+    listedBytes = used.stream().mapToLong(texts::heapBytesOf).sum();
+  }
+
+  /** What the present events take. */
+  long filledBytes() {
+    return (eventBytes + (long) Long.BYTES * labelPlaces) * size;
+  }
+
+  long heapBytes() {
+    return 512
+        + (eventBytes + (long) Long.BYTES * labels.length) * failed.length
+        + failures.heapBytes()
+        + payments.heapBytes()
+        + merchants.heapBytes()
+        + sieve.heapBytes()
+        + tuples.heapBytes()
+        + names.heapBytes()
+        + listedBytes;
   }
 }

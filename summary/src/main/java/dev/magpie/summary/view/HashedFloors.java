@@ -27,13 +27,13 @@ final class HashedFloors {
     cells = new long[WIDTH * count];
   }
 
-  private int cellOf(long hash) {
-    long mixed = Integer.toUnsignedLong((int) hash * 0x9E3779B1);
+  private int cellOf(int hash) {
+    long mixed = Integer.toUnsignedLong(hash * 0x9E3779B1);
     return WIDTH * (int) ((mixed * (cells.length / WIDTH)) >>> Integer.SIZE);
   }
 
   /** Takes an event of a key without a child, unless that would raise the most events of a cell. */
-  boolean take(long hash, boolean failed, long amount) {
+  boolean take(int hash, boolean failed, long amount) {
     int at = cellOf(hash);
     if (cells[at + EVENTS] >= mostEvents) {
       return false;
@@ -48,12 +48,41 @@ final class HashedFloors {
     return true;
   }
 
+  /**
+   * The same for so many of the turn's events, whose hashes are its numbers. Those that it refuses
+   * stay, and so do the failures. Returns how many they are.
+   */
+  int takeAll(EventRun run, Turn turn, int count) {
+    int[] places = turn.numbers;
+    for (int i = 0; i < count; i++) {
+      places[i] = cellOf(places[i]);
+    }
+    int left = 0;
+    long amounts = 0;
+    for (int i = 0; i < count; i++) {
+      int at = places[i];
+      int event = turn.from + turn.some[i];
+      long isTaken = run.failed[event] ? 0 : (cells[at + EVENTS] - mostEvents) >> 63;
+      long amount = run.amounts[event] & isTaken;
+      cells[at + EVENTS] -= isTaken;
+      cells[at + AMOUNT] = saturated(cells[at + AMOUNT] + amount);
+      amounts += amount;
+      turn.some[left] = turn.some[i];
+      left += 1 + (int) isTaken;
+    }
+    RunningWeight taken = new RunningWeight();
+    taken.events = count - left;
+    taken.amountLow = amounts;
+    all.add(taken);
+    return left;
+  }
+
   private static long saturated(long sum) {
     return sum < 0 ? Long.MAX_VALUE : sum;
   }
 
   /** What this key's events weigh at most. */
-  RunningWeight boundOf(long hash) {
+  RunningWeight boundOf(int hash) {
     return weightIn(cells, cellOf(hash));
   }
 
@@ -75,7 +104,7 @@ final class HashedFloors {
   }
 
   /** For a key that loses its child. It uses {@code counted} up. */
-  void cover(long hash, RunningWeight counted, @Nullable RunningWeight missed) {
+  void cover(int hash, RunningWeight counted, @Nullable RunningWeight missed) {
     all.add(counted);
     if (missed != null) {
       counted.add(missed);

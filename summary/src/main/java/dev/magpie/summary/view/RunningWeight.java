@@ -21,11 +21,16 @@ class RunningWeight {
       amountHigh++;
     }
     if (hasFailed) {
-      failed++;
-      failedLow += amount;
-      failedHigh += failedLow >>> 63;
-      failedLow &= Long.MAX_VALUE;
+      addFailure(amount);
     }
+  }
+
+  /** Of an event that is counted otherwise. */
+  final void addFailure(long amount) {
+    failed++;
+    failedLow += amount;
+    failedHigh += failedLow >>> 63;
+    failedLow &= Long.MAX_VALUE;
   }
 
   final void add(RunningWeight other) {

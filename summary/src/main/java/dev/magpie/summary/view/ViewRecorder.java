@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +22,24 @@ public final class ViewRecorder {
   private static final long OBJECTIVE_ROW_BYTES = 320;
   private static final long MOST_READER_BYTES = 8 << 20;
 
-  private final List<ViewCounter> counters = new ArrayList<>();
+  /** With no more unused texts than these, finding one mostly stays within the cache. */
+  private static final long MOST_FRESH_BYTES = 2 << 20;
+
+  /** What only makes adding quicker. */
+  private static final class Caches {
+    final EventRun run;
+    final Picked picked = new Picked();
+    final Turn turn = new Turn();
+
+    Caches(EventRun run) {
+      this.run = run;
+    }
+  }
+
+  private final Texts texts = new Texts();
+  private final List<ViewCounter> counters;
   private final long roomBytes;
-  private @Nullable ColumnReaders readers;
+  private @Nullable Caches caches;
 
   public ViewRecorder(Collection<View> views) {
     this(views, AMPLE_BYTES);
@@ -39,9 +53,7 @@ public final class ViewRecorder {
    *     To {@link #summarize} takes as much again
    */
   public ViewRecorder(Collection<View> views, long roomBytes) {
-    List<View> distinct = views.stream().distinct().toList();
-    AtomicInteger conditions = new AtomicInteger();
-    distinct.forEach(view -> counters.add(new ViewCounter(view, conditions::getAndIncrement)));
+    this.counters = views.stream().distinct().map(view -> new ViewCounter(view, texts)).toList();
     this.roomBytes = roomBytes;
   }
 
@@ -66,34 +78,96 @@ public final class ViewRecorder {
   }
 
   public void add(EventColumns batch) {
+    add(batch, 0);
+  }
+
+  /**
+   * The same, but about so many events may wait, and are counted together with later ones. That is
+   * much quicker, since each view's rows then stay in the cache for longer. Beyond a view's limits,
+   * its bounds then also depend on when the other methods are called.
+   */
+  public void add(EventColumns batch, int mayWait) {
     if (!takes(batch.labels() != null)) {
       return;
     }
     BitSet failed = batch.failed();
-    for (int first = 0; first < batch.size(); first += EventRun.MAX_LENGTH) {
-      readers = readers == null ? new ColumnReaders(views()) : readers;
-      EventRun run = new EventRun(batch, failed, readers, first);
-      for (ViewCounter counter : counters) {
-        counter.add(run);
+    for (int first = 0; first < batch.size(); first += Picked.MOST) {
+      caches = caches == null ? new Caches(new EventRun(views(), texts)) : caches;
+      EventRun run = caches.run;
+      Picked picked = caches.picked;
+      picked.pickRange(first, Math.min(batch.size(), first + Picked.MOST));
+      picked.leaveOut(batch.leftOut());
+      if (picked.count > 0) {
+        run.read(batch, failed, picked);
       }
-      keepWithinRoom();
+      if (run.size > mayWait || run.filledBytes() > readerRoomIn(roomBytes) / 4 || needsSweep()) {
+        countWaiting();
+      }
     }
   }
 
-  private void keepWithinRoom() {
-    long readerRoom = readerRoomIn(roomBytes);
-    if (readers != null && readers.heapBytes() > readerRoom) {
-      dropCaches();
+  private void countWaiting() {
+    Caches now = caches;
+    if (now == null || now.run.size == 0) {
+      return;
     }
+    boolean hasShrunk = false;
+    for (ViewCounter counter : counters) {
+      for (int from = 0; from < now.run.size; from += Picked.MOST) {
+        now.turn.from = from;
+        now.turn.count = Math.min(Picked.MOST, now.run.size - from);
+        counter.add(now.run, now.turn);
+        hasShrunk |= keepWithinRoom();
+      }
+    }
+    now.run.clear();
+    if (hasShrunk || needsSweep()) {
+      sweep();
+      if (readerBytes() > readerRoomIn(roomBytes) * 3 / 4) {
+        dropCaches();
+      }
+    }
+  }
+
+  /** Returns whether any view had to shrink. */
+  private boolean keepWithinRoom() {
+    boolean hasShrunk = false;
     boolean mayShrink = true;
-    while (mayShrink && bytesOfBoundedViews() > roomBytes - readerRoom) {
+    while (mayShrink && bytesOfBoundedViews() > roomBytes - readerRoomIn(roomBytes)) {
+      hasShrunk = true;
       mayShrink =
           counters.stream()
               .filter(counter -> !counter.view.isObjective())
               .max(Comparator.comparingLong(ViewCounter::heapBytes))
-              .orElseThrow()
-              .shrink();
+              .map(ViewCounter::shrink)
+              .orElse(false);
     }
+    return hasShrunk;
+  }
+
+  private boolean needsSweep() {
+    return texts.freshBytes() > MOST_FRESH_BYTES || readerBytes() > readerRoomIn(roomBytes);
+  }
+
+  /** Forgets the texts that nothing needs. No event may be waiting. */
+  private void sweep() {
+    BitSet used = new BitSet();
+    if (caches != null) {
+      caches.run.mark(used);
+    }
+    counters.forEach(counter -> counter.mark(used));
+    texts.keepOnly(used);
+    counters.forEach(counter -> counter.conditions().forEach(one -> one.keepOnly(used)));
+  }
+
+  private long readerBytes() {
+    long bytes = texts.freshBytes();
+    for (ViewCounter counter : counters) {
+      for (Condition condition : counter.conditions()) {
+        bytes += condition.heapBytes();
+      }
+    }
+    return bytes + (caches == null ? 0 : caches.run.heapBytes() + Picked.BYTES + Turn.BYTES);
   }
 
   private long bytesOfBoundedViews() {
@@ -118,21 +192,28 @@ public final class ViewRecorder {
     return counters.stream().map(counter -> counter.view).toList();
   }
 
-  /** Stops recording the views that have had to drop rows, and lets go of them. */
-  public void removeFlooded() {
-    if (counters.removeIf(ViewCounter::isFlooded)) {
-      dropCaches();
+  /** Whether any view has had to drop rows, for the events that are no longer waiting. */
+  public boolean isFlooded() {
+    for (ViewCounter counter : counters) {
+      if (counter.isFlooded()) {
+        return true;
+      }
     }
+    return false;
   }
 
   /** Frees the memory that only makes adding quicker. */
   public void dropCaches() {
-    readers = null;
+    countWaiting();
+    if (caches != null) {
+      caches = null;
+      sweep();
+    }
   }
 
   /** At least what it holds on the heap. It is quick enough to ask after each batch. */
   public long heapBytes() {
-    long bytes = 96 + (readers == null ? 0 : readers.heapBytes());
+    long bytes = 256 + readerBytes();
     for (ViewCounter counter : counters) {
       bytes += counter.heapBytes();
     }
@@ -140,11 +221,12 @@ public final class ViewRecorder {
   }
 
   /**
-   * What it has recorded, as the part of these shards. It changes nothing, so more may be added.
+   * What it has recorded, as the part of these shards. More may be added afterwards.
    *
    * @param allShards how many the cluster has
    */
   public ViewSummaries summarize(long window, ShardSet shards, int allShards) {
+    countWaiting();
     Coverage coverage = Coverage.of(window, shards, allShards);
     return new ViewSummaries(
         counters.stream().map(counter -> counter.summarize(coverage, roomBytes)).toList());

@@ -28,6 +28,12 @@ public final class GroupViews {
   private static final long KEPT_MS = 10_000;
   private static final long KEPT_WINDOWS = 3;
 
+  /** So few that counting them delays no receipt, even for all views at once. */
+  private static final int WAITING_EVENTS = 2048;
+
+  /** To try again wastes the window's first events, just while the one before is being closed. */
+  private static final long WINDOWS_AFTER_A_FLOOD = 30;
+
   /** The declared views, or the others. The two kinds are fetched at different times. */
   private final class Kind {
     final boolean isDeclared;
@@ -47,10 +53,12 @@ public final class GroupViews {
       for (long w = Math.max(wholeFrom, entry.open().oldest()); w <= entry.reached(); w++) {
         ViewRecorder recorder =
             recorders.computeIfAbsent(w, any -> new ViewRecorder(among(wanted.get()), roomBytes));
-        recordAndKeepDecoded(recorder, layout, w, entry.open(), batches);
-        if (isDeclared) {
-          // Many such views together would cost more than all else that this thread does.
-          recorder.removeFlooded();
+        recordAndKeepDecoded(recorder, WAITING_EVENTS, layout, w, entry.open(), batches);
+        if (isDeclared && recorder.isFlooded()) {
+          // Wide views would cost more than all else that this thread does. They need a replay,
+          // which the others may as well share.
+          forgetThrough(w + WINDOWS_AFTER_A_FLOOD);
+          return;
         }
       }
     }
@@ -95,19 +103,21 @@ public final class GroupViews {
     Scratch.ofThisThread().clear();
   }
 
-  /** Adds those of an entry's events that count in the window. */
+  /** Adds those of an entry's events that count in the window. So many of them may wait. */
   public static void record(
       ViewRecorder recorder,
+      int mayWait,
       Layout layout,
       long window,
       OpenWindows open,
       List<LoggedBatch> batches) {
-    recordAndKeepDecoded(recorder, layout, window, open, batches);
+    recordAndKeepDecoded(recorder, mayWait, layout, window, open, batches);
     Scratch.ofThisThread().clear();
   }
 
   private static void recordAndKeepDecoded(
       ViewRecorder recorder,
+      int mayWait,
       Layout layout,
       long window,
       OpenWindows open,
@@ -130,7 +140,7 @@ public final class GroupViews {
             }
           }
         }
-        recorder.add(new BatchColumns(batch, decoder, leftOut));
+        recorder.add(new BatchColumns(batch, decoder, leftOut), mayWait);
       }
     }
   }

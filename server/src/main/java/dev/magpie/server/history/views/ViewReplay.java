@@ -29,6 +29,9 @@ record ViewReplay(Context context, ViewMemory memory, int group, List<View> view
   /** After so much of the log the thread takes other work, or gives way to a result. */
   private static final int STEP_BYTES = 64 << 10;
 
+  /** Each view counts so many in its turn. More would push its rows out of the cache. */
+  private static final int WAITING_EVENTS = 16_384;
+
   static ViewSummaries partOf(ViewRecorder recorder, Layout layout, int group, long window) {
     ShardSet shards = ShardSet.range(layout.firstShardOf(group), layout.firstShardOf(group + 1));
     return recorder.summarize(window, shards, layout.shards());
@@ -72,7 +75,12 @@ record ViewReplay(Context context, ViewMemory memory, int group, List<View> view
         w <= entry.reached() && w < from + recorders.size();
         w++) {
       GroupViews.record(
-          recorders.get((int) (w - from)), context.layout(), w, entry.open(), batches);
+          recorders.get((int) (w - from)),
+          WAITING_EVENTS,
+          context.layout(),
+          w,
+          entry.open(),
+          batches);
       while (recorders.size() > 1
           && recorders.stream().mapToLong(ViewRecorder::heapBytes).sum() > PASS_BYTES) {
         recorders.remove(recorders.size() - 1);
