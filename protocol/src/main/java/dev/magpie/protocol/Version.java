@@ -49,6 +49,9 @@ public final class Version {
   /** Declared views are stored in logs of their own, and large folds of views travel in slices. */
   public static final int VIEW_LANES_SINCE = 12;
 
+  /** A window's views may be stored without a group that is away, whose part is added later. */
+  public static final int LATE_VIEWS_SINCE = 12;
+
   /** A restore's plan may name lost windows before its first piece, and a backup carries marks. */
   public static final int RESTORED_PAST_SINCE = 12;
 

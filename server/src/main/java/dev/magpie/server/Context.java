@@ -62,7 +62,10 @@ public record Context(
   public static final String VIEW_BLOCKS_LOG = "view-blocks";
   public static final String VIEW_HISTORY_LOG = "view-history";
 
-  /** And this one beside each of those, once a view has been declared. */
+  /** And this one, only if views were stored without a group that was away. */
+  public static final String LATE_VIEWS_LOG = "view-late";
+
+  /** And this one beside each of the first three, once a view has been declared. */
   public static String declaredLogOf(String log) {
     return log + "-declared";
   }
@@ -94,7 +97,9 @@ public record Context(
           declaredLogOf(VIEW_HISTORY_LOG),
           chunksLogOf(declaredLogOf(VIEWS_LOG)),
           chunksLogOf(declaredLogOf(VIEW_BLOCKS_LOG)),
-          chunksLogOf(declaredLogOf(VIEW_HISTORY_LOG)));
+          chunksLogOf(declaredLogOf(VIEW_HISTORY_LOG)),
+          LATE_VIEWS_LOG,
+          chunksLogOf(LATE_VIEWS_LOG));
 
   public static String groupLog(int group) {
     return "group-" + group;

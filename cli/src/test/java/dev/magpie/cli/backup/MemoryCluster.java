@@ -1,5 +1,7 @@
 package dev.magpie.cli.backup;
 
+import dev.magpie.server.history.rollup.ViewArchivist.Folded;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -240,9 +242,19 @@ final class MemoryCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<ViewSummaries> fold(long window, List<View> wanted) {
+    public CompletableFuture<Folded> fold(long window, List<View> wanted, boolean mayGoOn) {
       ViewSummaries all = fold.apply(window);
-      return completedFuture(lanes.isEmpty() ? all : all.only(wanted));
+      return completedFuture(new Folded(lanes.isEmpty() ? all : all.only(wanted), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Folded> foldLate(long window, List<View> wanted, List<Integer> groups) {
+      throw new AssertionError("no group is ever away");
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> absentGroups() {
+      return completedFuture(List.of());
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** This node's health as metrics, all from memory. */
@@ -149,20 +150,16 @@ final class NodeMetrics {
   }
 
   private static void writeViews(Page page, Core core) {
-    for (ViewLane lane : ViewLane.values()) {
-      core.views()
-          .lagMs(lane)
-          .ifPresent(
-              ms ->
-                  page.gauge(
-                      "views_lag_seconds",
-                      "How long ago the oldest published window ended whose views are not folded.",
-                      ms / 1e3,
-                      "kind",
-                      lane == ViewLane.PROMPT ? "objectives" : "declared"));
-    }
+    writeViewLag(page, "objectives", core.views().lagMs(ViewLane.PROMPT));
+    writeViewLag(page, "declared", core.views().lagMs(ViewLane.DECLARED));
+    writeViewLag(page, "absent_group", core.views().owedMs());
     page.gauge(
         "retention_seconds", "For how long events are kept.", core.context().retentionMs() / 1e3);
+  }
+
+  private static void writeViewLag(Page page, String kind, OptionalLong lagMs) {
+    String help = "How long ago the oldest published window ended whose views are not folded.";
+    lagMs.ifPresent(ms -> page.gauge("views_lag_seconds", help, ms / 1e3, "kind", kind));
   }
 
   private static void writeStorage(Page page, Storage storage) {

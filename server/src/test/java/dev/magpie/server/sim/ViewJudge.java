@@ -124,17 +124,17 @@ final class ViewJudge {
         all -> {
           Breakdown answer = breakdown(all, one, from, to);
           checkRows(one, from, to, answer);
-          checkLastingGaps(one, answer, all.unfoldedFrom(one.view));
+          checkLastingGaps(one, answer, all);
         },
         this::checkRefusal);
   }
 
   /** At any time, whatever is not said to be still unfolded must have a reason. */
-  private void checkLastingGaps(Asked one, Breakdown answer, long unfoldedFrom) {
+  private void checkLastingGaps(Asked one, Breakdown answer, ViewSummaries all) {
     for (Gap gap : answer.gaps()) {
-      long last = Math.min(gap.to(), unfoldedFrom - 1);
+      long last = Math.min(gap.to(), all.unfoldedFrom(one.view) - 1);
       scheduler.check(
-          last < gap.from() || isExcused(one, new Gap(gap.from(), last, gap.shards())),
+          last < gap.from() || isExcused(one, new Gap(gap.from(), last, gap.shards()), all.owed()),
           Promise.VIEWS_CATCH_UP,
           () -> one + " lacks " + gap + " for good");
     }
@@ -162,7 +162,7 @@ final class ViewJudge {
     List<Breakdown> answers = new ArrayList<>();
     long deadlineMs = scheduler.nowMs() + 20_000;
     Predicate<Breakdown> isWhole =
-        answer -> answer.gaps().stream().allMatch(gap -> isExcused(one, gap));
+        answer -> answer.gaps().stream().allMatch(gap -> isExcused(one, gap, List.of()));
     while (scheduler.nowMs() < deadlineMs && answers.stream().noneMatch(isWhole)) {
       world.calls.askAny(core -> breakdown(core, one, from, to), answers::add, this::checkRefusal);
       scheduler.runFor(200);
@@ -176,7 +176,7 @@ final class ViewJudge {
     scheduler.runFor(1);
   }
 
-  private boolean isExcused(Asked one, Gap gap) {
+  private boolean isExcused(Asked one, Gap gap, List<Gap> owed) {
     for (long w = Math.max(one.from, gap.from()); w <= gap.to(); w++) {
       long window = w;
       boolean excused =
@@ -185,12 +185,19 @@ final class ViewJudge {
                       ? Stream.iterate(0, s -> s + 1).limit(layout.shards())
                       : gap.shards().stream().boxed())
                   .allMatch(
-                      shard -> missingIn(window).contains(shard) || hasExpired(shard, window));
+                      shard ->
+                          missingIn(window).contains(shard)
+                              || hasExpired(shard, window)
+                              || owed.stream().anyMatch(run -> has(run, shard, window)));
       if (!excused) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean has(Gap run, int shard, long window) {
+    return run.from() <= window && window <= run.to() && run.shards().contains(shard);
   }
 
   private boolean hasExpired(int shard, long window) {

@@ -106,9 +106,6 @@ class ViewLagScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "windows are stored in order, and never revised",
-      withExceptions = AssertionError.class)
   void laterWindowsDoNotWaitForAGroupThatStaysAway() {
     Simulation world = Scenario.settled(1, Plan.keepingEvents(3, 1000));
     withViews(world);
@@ -279,7 +276,7 @@ class ViewLagScenariosTest {
     return event.describedBy(Labels.of(labels), null);
   }
 
-  private static ViewJudge withViews(Simulation world) {
+  static ViewJudge withViews(Simulation world) {
     ViewJudge judge = new ViewJudge(world);
     world.sources.forEach(Source::sendLabels);
     judge.defineViews();
@@ -288,7 +285,7 @@ class ViewLagScenariosTest {
   }
 
   /** By the request's text, which has the ids of its views. */
-  private static void dropFolds(Simulation world, Predicate<String> which) {
+  static void dropFolds(Simulation world, Predicate<String> which) {
     world.hosts.forEach(
         host ->
             host.dropsRequests =
@@ -297,11 +294,11 @@ class ViewLagScenariosTest {
                         && which.test(ask.toString()));
   }
 
-  private static Core publisher(Simulation world) {
+  static Core publisher(Simulation world) {
     return Objects.requireNonNull(world.ownerOf(Context.RESULTS_LOG).core());
   }
 
-  private static long lagMs(Simulation world, ViewLane lane) {
+  static long lagMs(Simulation world, ViewLane lane) {
     return publisher(world).views().lagMs(lane).orElseThrow();
   }
 }

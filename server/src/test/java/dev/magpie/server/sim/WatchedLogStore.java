@@ -104,6 +104,9 @@ final class WatchedLogStore implements LogStore {
         0 <= from && from < to && to <= checker.committedIn(log),
         Promise.NO_SURPRISE,
         () -> log + " has no [" + from + ", " + to + ")");
+    if (logs.unreadable.test(log)) {
+      return LogException.failed("no copy can be reached");
+    }
     long givenUpBelow = logs.givenUpBelow.getOrDefault(log, 0L);
     long regained = logs.regained.getOrDefault(log, -1L);
     if (from == regained && to > from + 1) {

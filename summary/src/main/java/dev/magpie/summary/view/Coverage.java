@@ -33,6 +33,10 @@ record Coverage(List<Run> runs) {
       require(shards.size() > 0 && shards.stream().allMatch(s -> s < allShards), "no such shards");
     }
 
+    boolean meets(Run other) {
+      return other.from <= to && from <= other.to;
+    }
+
     boolean isContinuedBy(Run next) {
       return to + 1 == next.from && shards.equals(next.shards) && allShards == next.allShards;
     }
@@ -107,9 +111,17 @@ record Coverage(List<Run> runs) {
 
   /** Whether both have something of the same window. */
   boolean meets(Coverage other) {
+    return runs.stream().anyMatch(run -> other.runs.stream().anyMatch(run::meets));
+  }
+
+  /** Whether both have the same shard of a window. */
+  boolean overlaps(Coverage other) {
     return runs.stream()
         .anyMatch(
-            run -> other.runs.stream().anyMatch(it -> it.from <= run.to && run.from <= it.to));
+            run ->
+                other.runs.stream()
+                    .filter(run::meets)
+                    .anyMatch(it -> it.shards.stream().anyMatch(run.shards::contains)));
   }
 
   /** It may have no runs. */

@@ -32,12 +32,14 @@ public final class ViewSummaries {
 
   private final List<ViewSummary> views;
   private final Map<View, Long> unfoldedFrom;
+  private final List<Gap> owed;
 
   ViewSummaries(List<ViewSummary> views) {
-    this(views, Map.of());
+    this(views, Map.of(), List.of());
   }
 
-  private ViewSummaries(List<ViewSummary> views, Map<View, Long> unfoldedFrom) {
+  private ViewSummaries(List<ViewSummary> views, Map<View, Long> unfoldedFrom, List<Gap> owed) {
+    this.owed = List.copyOf(owed);
     this.unfoldedFrom = Map.copyOf(unfoldedFrom);
     this.views = views.stream().sorted(Comparator.comparingLong(ViewSummary::id)).toList();
   }
@@ -119,11 +121,17 @@ public final class ViewSummaries {
   }
 
   /**
-   * For a reader: the same, with each of these views' first window that is not folded yet. That is
-   * no part of the bytes, or of anything that is made from this.
+   * For a reader: the same, with each of these views' first window that is not folded yet, and the
+   * earlier gaps that are still to be filled. That is no part of the bytes, or of anything that is
+   * made from this.
    */
-  public ViewSummaries awaiting(Map<View, Long> firstUnfolded) {
-    return new ViewSummaries(views, firstUnfolded);
+  public ViewSummaries awaiting(Map<View, Long> firstUnfolded, List<Gap> earlier) {
+    return new ViewSummaries(views, firstUnfolded, earlier);
+  }
+
+  /** Gaps of groups that were away, which are not lasting. They are in no order. */
+  public List<Gap> owed() {
+    return owed;
   }
 
   /** The view's gaps from this window on are not lasting. {@link Long#MAX_VALUE} if none is. */
@@ -206,6 +214,31 @@ public final class ViewSummaries {
         .map(key -> key.get(0))
         .sorted()
         .toList();
+  }
+
+  /** Without each view that has a shard of a window in common with one of these. */
+  public ViewSummaries apartFrom(List<ViewSummaries> others) {
+    return new ViewSummaries(
+        views.stream()
+            .filter(
+                view ->
+                    others.stream()
+                        .flatMap(other -> other.views.stream())
+                        .noneMatch(
+                            it -> it.id() == view.id() && it.coverage().overlaps(view.coverage())))
+            .toList());
+  }
+
+  /** Whether it has no view at all. */
+  public boolean isEmpty() {
+    return views.isEmpty();
+  }
+
+  /** In any view and window. */
+  public boolean hasShard(int shard) {
+    return views.stream()
+        .flatMap(view -> view.coverage().runs().stream())
+        .anyMatch(run -> run.shards().contains(shard));
   }
 
   /** Whether it has no shard of any window for this view. */

@@ -1,5 +1,8 @@
 package dev.magpie.server.history.query;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import dev.magpie.protocol.Amounts;
 import dev.magpie.protocol.Bounds;
@@ -79,8 +82,7 @@ public final class ViewAnswers {
             range.doubtfulEvents(),
             qsOf(latencies));
     List<Missing> gaps =
-        range.unexplained(
-            missingIn(rows, source.since(), kept.unfoldedFrom(source.view())), allShards);
+        range.unexplained(missingIn(rows, source.since(), kept, source.view()), allShards);
     return new Viewed(
         source,
         asked,
@@ -110,7 +112,7 @@ public final class ViewAnswers {
             from,
             to);
     Breakdown.Row row = found.rows().isEmpty() ? null : found.rows().get(0);
-    List<Missing> gaps = missingIn(found, since, kept.unfoldedFrom(view));
+    List<Missing> gaps = missingIn(found, since, kept, view);
     return row == null
         ? new SloStatus.Counts(0, 0, 0, 0, gaps)
         : new SloStatus.Counts(
@@ -124,18 +126,23 @@ public final class ViewAnswers {
   /**
    * A view lacks whole windows for three reasons: before its first, between, and not yet folded.
    */
-  private static List<Missing> missingIn(Breakdown found, long since, long unfoldedFrom) {
+  private static List<Missing> missingIn(
+      Breakdown found, long since, ViewSummaries kept, View view) {
+    RangeSet<Long> unfolded = TreeRangeSet.create(Set.of(Range.atLeast(kept.unfoldedFrom(view))));
+    kept.owed().forEach(run -> unfolded.add(Range.closedOpen(run.from(), run.to() + 1)));
     List<Missing> missing = new ArrayList<>();
     for (Gap gap : found.gaps()) {
-      long from =
-          gap.whole() ? Longs.constrainToRange(since, gap.from(), gap.to() + 1) : gap.from();
-      long end =
-          gap.whole() ? Longs.constrainToRange(unfoldedFrom, from, gap.to() + 1) : gap.to() + 1;
-      missing.add(new Missing(gap.from(), from - 1, Missing.BEFORE_FIRST, List.of()));
-      missing.add(
-          new Missing(
-              from, end - 1, WindowRuns.reasonOf(gap), gap.shards().stream().boxed().toList()));
-      missing.add(new Missing(end, gap.to(), Missing.NOT_FOLDED, List.of()));
+      String reason = WindowRuns.reasonOf(gap);
+      long end = gap.to() + 1;
+      long next = gap.whole() ? Longs.constrainToRange(since, gap.from(), end) : gap.from();
+      missing.add(new Missing(gap.from(), next - 1, Missing.BEFORE_FIRST, List.of()));
+      for (Range<Long> run :
+          unfolded.subRangeSet(Range.closedOpen(next, gap.whole() ? end : next)).asRanges()) {
+        missing.add(new Missing(next, run.lowerEndpoint() - 1, reason, List.of()));
+        next = run.upperEndpoint();
+        missing.add(new Missing(run.lowerEndpoint(), next - 1, Missing.NOT_FOLDED, List.of()));
+      }
+      missing.add(new Missing(next, gap.to(), reason, gap.shards().stream().boxed().toList()));
     }
     return missing.stream().filter(run -> run.from() <= run.to()).toList();
   }

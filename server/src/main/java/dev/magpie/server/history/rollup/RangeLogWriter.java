@@ -54,9 +54,14 @@ final class RangeLogWriter {
   }
 
   void append(LoggedRange range, byte[] summary, Runnable whenDurable) {
+    append(range.index(), summary, whenDurable);
+  }
+
+  /** It does nothing unless the log ends at this index. */
+  void append(long at, byte[] summary, Runnable whenDurable) {
     if (summary.length > LogStore.MAX_ENTRY_BYTES) {
-      storeChunks(summary, pointer -> append(range, pointer, whenDurable));
-    } else if (log.isOpen() && log.end() == range.index()) {
+      storeChunks(summary, pointer -> append(at, pointer, whenDurable));
+    } else if (log.isOpen() && log.end() == at) {
       log.append(summary, index -> whenDurable.run(), () -> {});
     }
   }

@@ -1,7 +1,10 @@
 package dev.magpie.server.history.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -10,6 +13,8 @@ import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.rollup.ViewProgress.Shelved;
 import dev.magpie.server.history.rollup.ViewProgress.Stored;
 import dev.magpie.server.result.publish.ResultFeed;
+import dev.magpie.summary.RangeSummary.Gap;
+import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.view.SummaryWithViews;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewSummaries;
@@ -20,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +85,10 @@ public final class ViewArchive {
                         stored ->
                             fold(span, stored, lane, new WantedViews(views, label))
                                 .thenApply(
-                                    found -> found.awaiting(unfolded(views, stored, span)))));
+                                    found ->
+                                        found.awaiting(
+                                            unfolded(views, stored, span),
+                                            owed(lane, stored, span)))));
   }
 
   private Map<View, Long> unfolded(List<View> views, Stored stored, WindowRuns span) {
@@ -95,6 +104,23 @@ public final class ViewArchive {
     return firsts;
   }
 
+  private List<Gap> owed(ViewLane lane, Stored stored, WindowRuns span) {
+    Layout layout = context.layout();
+    return stored
+        .arrears()
+        .owedIn(lane, span.keptFrom(), span.keptEnd() - 1)
+        .map(
+            run ->
+                new Gap(
+                    run.from(),
+                    run.to(),
+                    ShardSet.of(
+                        IntStream.range(0, layout.shards())
+                            .filter(shard -> run.groups().contains(layout.groupOf(shard)))
+                            .toArray())))
+        .toList();
+  }
+
   /** For a backup, which must not keep a gap that is about to be filled. */
   CompletableFuture<StoredSummary> addTo(StoredSummary answer) {
     byte[] summary = answer.summary();
@@ -104,7 +130,12 @@ public final class ViewArchive {
     WindowRuns span = spans.apply(answer.from(), answer.to());
     return progress
         .await(ViewLane.DECLARED, span.keptEnd())
-        .thenCompose(stored -> fold(span, stored, ViewLane.DECLARED, WantedViews.ALL))
+        .thenCompose(
+            stored ->
+                owed(ViewLane.DECLARED, stored, span).isEmpty()
+                    ? fold(span, stored, ViewLane.DECLARED, WantedViews.ALL)
+                    : failedFuture(
+                        Refusal.unavailable("these views have yet to get a group that is away")))
         .thenApply(
             views ->
                 new StoredSummary(
@@ -119,6 +150,12 @@ public final class ViewArchive {
       WindowRuns span, Stored stored, ViewLane lane, WantedViews wanted) {
     Shelved declared = lane == ViewLane.DECLARED ? stored.declared() : null;
     List<FixedRange> later = declared == null ? List.of() : partsOf(span, declared);
+    List<Long> late =
+        span.keptRuns().stream()
+            .flatMapToLong(
+                run -> stored.arrears().entriesIn(lane, run.keptFrom(), run.keptEnd() - 1))
+            .boxed()
+            .toList();
     return (lane == ViewLane.PROMPT ? promptReaders : declaredReaders)
         .run(
             () ->
@@ -128,7 +165,9 @@ public final class ViewArchive {
                             first ->
                                 declared == null || later.isEmpty()
                                     ? completedFuture(first)
-                                    : logsOf(lane, declared, wanted).fold(List.of(first), later))));
+                                    : logsOf(lane, declared, wanted).fold(List.of(first), later))
+                        .thenCompose(
+                            sum -> logsOf(lane, stored.of(lane), wanted).addLate(sum, late))));
   }
 
   private CompletableFuture<ViewSummaries> foldPrompt(
@@ -165,6 +204,14 @@ public final class ViewArchive {
       }
     }
     return parts;
+  }
+
+  /** One entry of a lane, without its late parts. It is empty if it is lost or trimmed. */
+  CompletableFuture<ViewSummaries> windowIn(
+      ViewLane lane, Stored stored, long window, WantedViews wanted) {
+    Shelved shelved = stored.of(lane);
+    return logsOf(lane, shelved, wanted)
+        .fold(List.of(), List.of(new Block(window - shelved.from(), 0)));
   }
 
   ViewLogs logsOf(ViewLane lane, Shelved stored, WantedViews wanted) {

@@ -39,12 +39,21 @@ public final class ViewArchivist {
     /** Every view that was confirmed before the window's result. */
     CompletableFuture<List<View>> viewsFor(long window);
 
-    /** It takes as long as the groups do. */
-    CompletableFuture<ViewSummaries> fold(long window, List<View> views);
+    /** It takes as long as the groups do, but {@code mayGoOn} without those that stay away. */
+    CompletableFuture<Folded> fold(long window, List<View> views, boolean mayGoOn);
+
+    /** The same for some of the groups that the window's result has. It may always go on. */
+    CompletableFuture<Folded> foldLate(long window, List<View> views, List<Integer> groups);
+
+    /** Those that the latest result lacks. */
+    CompletableFuture<List<Integer>> absentGroups();
 
     /** Once they are durable. {@code isLast} is false if the declared lane has more to come. */
     void noteStored(long window, ViewSummaries views, boolean isLast);
   }
+
+  /** The views of a window, but for the groups that are away. */
+  public record Folded(ViewSummaries views, List<Integer> away) {}
 
   /** The record at the voters. */
   record DeclaredLane(long fromWindow) {}
@@ -57,7 +66,10 @@ public final class ViewArchivist {
   private final Source source;
   private @Nullable ViewLaneWriter prompt;
   private @Nullable ViewLaneWriter declared;
+  private @Nullable ArrearsKeeper arrears;
   private boolean knowsLanes;
+  private boolean hasAskedForArrears;
+  private boolean knowsArrears;
   // Empty until the logs have been taken over.
   private volatile Optional<Stored> stored = Optional.empty();
   private volatile long firstOfTerm = Long.MAX_VALUE;
@@ -81,7 +93,7 @@ public final class ViewArchivist {
     // In this order, since the feed learns of views before the result that begins them.
     long next = feed.latest() + 1;
     return term.isServing() && feed.viewsFrom() == ResultFeed.NO_VIEWS
-        ? Optional.of(new Stored(next, Map.of(), null))
+        ? Optional.of(new Stored(next, Map.of(), null, Arrears.NONE))
         : stored.filter(any -> !term.hasEnded());
   }
 
@@ -95,12 +107,27 @@ public final class ViewArchivist {
     return term.isServing() ? OptionalLong.of(Math.max(0, lagMs)) : OptionalLong.empty();
   }
 
+  /** The same for the oldest window that was stored without a group, and has yet to get it. */
+  public OptionalLong owedMs() {
+    long firstMs =
+        stored.stream()
+            .flatMap(known -> known.arrears().owed().stream())
+            .mapToLong(run -> context.layout().endOf(run.from()))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return term.isServing()
+        ? OptionalLong.of(Math.max(firstMs, context.timeMs()) - firstMs)
+        : OptionalLong.empty();
+  }
+
   private void open() {
+    arrears = new ArrearsKeeper(views, documents, term, source, this::advance);
     firstOfTerm = feed.latest() + 1;
     prompt =
         new ViewLaneWriter(
             views, term, ViewLane.PROMPT, feed.viewsFrom(), this::foldPrompt, this::promptStored);
     term.repeat(feed.expiryPauseMs(), this::trim);
+    term.repeat(TICK_MS, () -> stored.ifPresent(arrears()::payNext));
     readLanes();
     advanceAtEachResult();
   }
@@ -111,6 +138,21 @@ public final class ViewArchivist {
             documents.readLatest(DECLARED_LANE),
             this::learn,
             failure -> term.schedule(TICK_MS, this::readLanes));
+  }
+
+  private void readArrears() {
+    term.loop()
+        .after(
+            arrears().read(),
+            done -> {
+              knowsArrears = true;
+              advance();
+            },
+            failure -> term.schedule(TICK_MS, this::readArrears));
+  }
+
+  private ArrearsKeeper arrears() {
+    return Objects.requireNonNull(arrears);
   }
 
   private void learn(Documents.Document lane) {
@@ -141,12 +183,17 @@ public final class ViewArchivist {
       open();
     }
     ViewLaneWriter first = Objects.requireNonNull(prompt);
-    if (stored.isPresent()
-        || (knowsLanes && first.isOpen() && (declared == null || declared.isOpen()))) {
+    if (!hasAskedForArrears
+        && knowsLanes
+        && first.isOpen()
+        && (declared == null || declared.isOpen())) {
+      hasAskedForArrears = true;
+      readArrears();
+    }
+    if (knowsArrears) {
       Shelved now = first.shelved();
-      stored =
-          Optional.of(
-              new Stored(now.from(), now.ends(), declared == null ? null : declared.shelved()));
+      Shelved later = declared == null ? null : declared.shelved();
+      stored = Optional.of(new Stored(now.from(), now.ends(), later, arrears().known()));
       first.advanceThrough(feed.latest());
       if (declared != null) {
         declared.advanceThrough(now.windowsBelow() - 1);
@@ -159,17 +206,33 @@ public final class ViewArchivist {
   }
 
   private CompletableFuture<ViewSummaries> foldPrompt(long window) {
+    // Now, so that a window which goes on has no declared views.
+    boolean mayGoOn = mayGoOn();
     return source
         .viewsFor(window)
         .thenComposeAsync(all -> beginDeclaredLane(window, all).thenApply(done -> all), term.loop())
         .thenComposeAsync(
             all ->
-                source.fold(
+                fold(
+                    ViewLane.PROMPT,
                     window,
                     isInDeclaredLane(window)
                         ? all.stream().filter(view -> !view.isDeclared()).toList()
-                        : all),
+                        : all,
+                    mayGoOn),
             term.loop());
+  }
+
+  private boolean mayGoOn() {
+    return context.format() >= Version.LATE_VIEWS_SINCE && arrears().hasRoom();
+  }
+
+  private CompletableFuture<ViewSummaries> fold(
+      ViewLane lane, long window, List<View> wanted, boolean mayGoOn) {
+    return source
+        .fold(window, wanted, mayGoOn)
+        .thenCompose(
+            folded -> arrears().owe(lane, window, folded.away).thenApply(done -> folded.views));
   }
 
   private CompletableFuture<?> beginDeclaredLane(long window, List<View> all) {
@@ -187,7 +250,8 @@ public final class ViewArchivist {
   }
 
   private CompletableFuture<ViewSummaries> foldDeclared(long window) {
-    Shelved first = stored.orElseThrow().prompt();
+    Stored now = stored.orElseThrow();
+    boolean mayGoOn = mayGoOn();
     return source
         .viewsFor(window)
         .thenApply(all -> all.stream().filter(View::isDeclared).toList())
@@ -196,14 +260,13 @@ public final class ViewArchivist {
                 wanted.isEmpty()
                     ? completedFuture(wanted)
                     : views
-                        .logsOf(ViewLane.PROMPT, first, new WantedViews(wanted, null))
-                        .fold(List.of(), List.of(new Block(window - first.from(), 0)))
+                        .windowIn(ViewLane.PROMPT, now, window, new WantedViews(wanted, null))
                         .thenApply(there -> wanted.stream().filter(there::lacksWholly).toList()))
         .thenCompose(
             wanted ->
                 wanted.isEmpty()
                     ? completedFuture(ViewSummaries.NONE)
-                    : source.fold(window, wanted));
+                    : fold(ViewLane.DECLARED, window, wanted, mayGoOn));
   }
 
   private void promptStored(ViewShelf shelf, long window, ViewSummaries made) {
@@ -226,6 +289,13 @@ public final class ViewArchivist {
       if (declared != null) {
         declared.trim();
       }
+      HistoryLog history = views.archive.history();
+      long below = feed.summariesTrimmableBelow();
+      arrears()
+          .trim(
+              history.isKept()
+                  ? Math.min(below, history.oldestKept(feed.resultsTrimmableBelow()))
+                  : below);
     }
   }
 }

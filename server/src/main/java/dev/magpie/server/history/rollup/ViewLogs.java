@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Reads and merges the ranges that one lane has stored.
@@ -40,11 +41,43 @@ record ViewLogs(
   CompletableFuture<ViewSummaries> fold(
       List<ViewSummaries> given, List<? extends FixedRange> ranges) {
     List<ViewSummaries> parts = new ArrayList<>(given);
+    return merging(parts, loan -> addAll(ranges, parts, loan));
+  }
+
+  /** Adds these entries of the log of late parts. One that a false debt has caused is left out. */
+  CompletableFuture<ViewSummaries> addLate(ViewSummaries sum, List<Long> indexes) {
+    if (indexes.isEmpty()) {
+      return completedFuture(sum);
+    }
+    List<ViewSummaries> parts = new ArrayList<>(List.of(sum));
+    return merging(
+        parts,
+        loan -> {
+          CompletableFuture<Void> done = completedFuture(null);
+          for (long index : indexes) {
+            done =
+                done.thenCompose(before -> loan.guard(read(Context.LATE_VIEWS_LOG, index)))
+                    .thenAcceptAsync(
+                        found -> {
+                          if (found.length > 0) {
+                            add(
+                                wanted.pick(ViewSummaries.fromBytes(found)).apartFrom(parts),
+                                parts);
+                          }
+                        },
+                        threads);
+          }
+          return done;
+        });
+  }
+
+  private CompletableFuture<ViewSummaries> merging(
+      List<ViewSummaries> parts, Function<Loans.Loan, CompletableFuture<Void>> addRest) {
     long mostBytes =
         context.heap().rangeFold() / 2 + wanted.decodedBytes(context.heap().roomForStoredViews());
     return archive.borrowing(
         mostBytes + LogStore.MAX_ENTRY_BYTES,
-        loan -> addAll(ranges, parts, loan).thenApplyAsync(all -> merge(parts), threads));
+        loan -> addRest.apply(loan).thenApplyAsync(all -> merge(parts), threads));
   }
 
   /** A range that is not stored is read from its children. */
@@ -94,15 +127,17 @@ record ViewLogs(
     if (!stored.has(range)) {
       return completedFuture(RangeLogWriter.NOT_STORED);
     }
-    String log = ViewShelf.of(range).logIn(lane);
+    return read(ViewShelf.of(range).logIn(lane), range.index());
+  }
+
+  private CompletableFuture<byte[]> read(String log, long index) {
     return Retry.within(
         Archive.PATIENCE_MS,
         archive.loop(),
         () ->
             LostEntries.orIfLost(
-                    readEntry(log, range.index()),
-                    lost -> completedFuture(RangeLogWriter.NOT_STORED))
-                .exceptionallyCompose(failure -> ifTrimmed(log, range, failure)));
+                    readEntry(log, index), lost -> completedFuture(RangeLogWriter.NOT_STORED))
+                .exceptionallyCompose(failure -> ifTrimmed(log, index, failure)));
   }
 
   /** Wide views must not keep a smaller node from the others in their entry. */
@@ -132,13 +167,13 @@ record ViewLogs(
                     all -> wanted.pick(ViewSummaries.fromBytes(all)).toBytes(), threads));
   }
 
-  private CompletableFuture<byte[]> ifTrimmed(String log, LoggedRange range, Throwable failure) {
+  private CompletableFuture<byte[]> ifTrimmed(String log, long index, Throwable failure) {
     return context
         .logs()
         .firstIndex(log)
         .thenCompose(
             first ->
-                range.index() < first
+                index < first
                     ? completedFuture(ViewSummaries.NONE.toBytes())
                     : failedFuture(failure));
   }

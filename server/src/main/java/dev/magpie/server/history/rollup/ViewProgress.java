@@ -9,6 +9,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,15 +40,25 @@ final class ViewProgress {
    * @param from the prompt lane's first window. Until views have begun, the next to be published
    * @param ends that lane's. Until views have begun there are none
    * @param declared the other lane, once it has begun
+   * @param arrears with all debts of the windows that are stored. A node of 0.6 sends none
    */
-  record Stored(long from, Map<ViewShelf, Long> ends, @Nullable Shelved declared) {
+  record Stored(long from, Map<ViewShelf, Long> ends, @Nullable Shelved declared, Arrears arrears) {
+    Stored {
+      arrears = Objects.requireNonNullElse(arrears, Arrears.NONE);
+    }
+
+    /** Until the declared lane has begun, the prompt one has its views. */
+    Shelved of(ViewLane lane) {
+      return lane == ViewLane.DECLARED && declared != null ? declared : prompt();
+    }
+
     Shelved prompt() {
       return new Shelved(from, ends);
     }
 
     /** The first window whose views of this lane are not folded yet. */
     long unfoldedFrom(ViewLane lane) {
-      return (lane == ViewLane.DECLARED && declared != null ? declared : prompt()).windowsBelow();
+      return of(lane).windowsBelow();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.magpie.server.history.views;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.group.owner.Groups;
@@ -98,14 +99,17 @@ final class ViewRelay {
     List<ViewSummaries> ready = new ArrayList<>();
     List<Integer> included = new ArrayList<>();
     List<Integer> gone = new ArrayList<>();
+    List<Integer> unreadable = new ArrayList<>();
     for (int i = 0; i < own.size(); i++) {
       CompletableFuture<ViewSummaries> part = made.get(i);
+      Throwable fault = part.handle((any, failure) -> failure).getNow(null);
       if (part.isDone() && !part.isCompletedExceptionally()) {
         ready.add(part.join());
         included.add(own.get(i));
-      } else if (part.handle((any, fault) -> fault != null && ViewFold.isGone(fault))
-          .getNow(false)) {
+      } else if (fault != null && ViewFold.isGone(fault)) {
         gone.add(own.get(i));
+      } else if (fault != null && Loop.cause(fault) instanceof LogException) {
+        unreadable.add(own.get(i));
       }
     }
     for (CompletableFuture<Gathered> reply : relayed) {
@@ -115,8 +119,11 @@ final class ViewRelay {
         }
         included.addAll(reply.join().groups());
         gone.addAll(reply.join().gone());
+        unreadable.addAll(reply.join().unreadable());
       }
     }
-    return memory.merge(ready).thenApply(all -> new Gathered(all.toBytes(), included, gone, null));
+    return memory
+        .merge(ready)
+        .thenApply(all -> new Gathered(all.toBytes(), included, gone, unreadable, null));
   }
 }

@@ -41,7 +41,7 @@ final class ViewSlices {
     byte[] all = reply.summaries();
     return all.length <= SLICE_BYTES || context.format() < Version.VIEW_LANES_SINCE
         ? reply
-        : new Gathered(sliceOf(all, 0), reply.groups(), reply.gone(), Whole.of(all));
+        : reply.with(sliceOf(all, 0), Whole.of(all));
   }
 
   /** From one of the replies that this node still has. */
@@ -70,7 +70,7 @@ final class ViewSlices {
               }
               byte[] all = Arrays.copyOf(first.summaries(), whole.bytes);
               return fill(peers, address, whole, all, first.summaries().length)
-                  .thenApply(done -> new Gathered(all, first.groups(), first.gone(), null));
+                  .thenApply(done -> first.with(all, null));
             });
   }
 

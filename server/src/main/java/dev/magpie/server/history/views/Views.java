@@ -7,11 +7,13 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Throttle;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.owner.Groups;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.rollup.ViewArchive;
 import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.history.rollup.ViewArchivist.Folded;
 import dev.magpie.server.history.rollup.ViewLane;
 import dev.magpie.server.history.views.ViewCatalog.Defined;
 import dev.magpie.server.result.baseline.LabelBaseline;
@@ -25,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +109,12 @@ public final class Views {
     return last == null ? OptionalLong.empty() : last.lagMs(lane);
   }
 
+  /** See {@link ViewArchivist#owedMs}. Likewise. */
+  public OptionalLong owedMs() {
+    ViewArchivist last = archivist;
+    return last == null ? OptionalLong.empty() : last.owedMs();
+  }
+
   /** Folds and stores views, and has them judged, for as long as this node is the publisher. */
   public void accompany(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
     term.schedule(WATCH_PAUSE_MS, () -> term.repeat(WATCH_PAUSE_MS, this::watchForDefinitions));
@@ -116,6 +126,8 @@ public final class Views {
   private final class Folding implements ViewArchivist.Source {
     private final OwnerTerm term;
     private final LaneJoin findings;
+    // A lane's nodes work on one window at a time.
+    private final Map<ViewLane, Throttle> turns = new ConcurrentHashMap<>();
 
     Folding(OwnerTerm term, CompletableFuture<LabelBaseline> labels) {
       Executor inTurn = MoreExecutors.newSequentialExecutor(context.compute());
@@ -139,8 +151,26 @@ public final class Views {
     }
 
     @Override
-    public CompletableFuture<ViewSummaries> fold(long window, List<View> views) {
-      return fold.fold(window, views, term);
+    public CompletableFuture<Folded> fold(long window, List<View> views, boolean mayGoOn) {
+      return inTurn(views, () -> fold.fold(window, views, term, mayGoOn));
+    }
+
+    @Override
+    public CompletableFuture<Folded> foldLate(long window, List<View> views, List<Integer> groups) {
+      return inTurn(views, () -> fold.foldGroups(window, views, groups, term, true));
+    }
+
+    private CompletableFuture<Folded> inTurn(
+        List<View> views, Supplier<CompletableFuture<Folded>> work) {
+      return turns
+          .computeIfAbsent(
+              ViewLane.of(views), lane -> new Throttle(1, 2, "views are being folded", term.loop()))
+          .run(work);
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> absentGroups() {
+      return fold.absentGroups();
     }
 
     @Override

@@ -23,8 +23,8 @@ public final class SideLog {
   /** Also before the first try, to keep out of the way of the takeovers that results wait for. */
   private static final long OPEN_PAUSE_MS = 1500;
 
-  /** For a log whose entries are named by results. No segment holds so many entries. */
-  static final LongUnaryOperator PAST_ANY_SEGMENT = lost -> lost + Integer.MAX_VALUE;
+  /** For a log whose entries are named elsewhere. No segment holds so many entries. */
+  public static final LongUnaryOperator PAST_ANY_SEGMENT = lost -> lost + Integer.MAX_VALUE;
 
   private final Context context;
   private final OwnerTerm term;
