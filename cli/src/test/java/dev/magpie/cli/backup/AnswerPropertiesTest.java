@@ -23,7 +23,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories, and every answer that summaries and views give about them. The simulation's
@@ -158,9 +157,6 @@ class AnswerPropertiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One view answers a whole range, though another has what it lacks",
-      withExceptions = AssertionError.class)
   void aRangeHasAllThatItsPartsHaveThoughAViewWasAwayForAWhile() throws IOException {
     try (RandomHistory history = new RandomHistory(new SplittableRandom(0), Set.of())) {
       List<String> by = List.of("endpoint", "region");
@@ -177,6 +173,31 @@ class AnswerPropertiesTest {
                   .breakdown(new Span(history.first, history.latest()), by, "")
                   .get("missing"))
           .isEmpty();
+    }
+  }
+
+  /** By then only whole hours can be read, and the view went and came in the midst of two. */
+  @Test
+  void soHasARangeThatIsOld() throws IOException {
+    try (RandomHistory history = new RandomHistory(new SplittableRandom(0), Set.of())) {
+      List<String> by = List.of("endpoint", "region");
+      history.define("old", by, List.of());
+      history.live(4 * HOUR - (int) (history.first % HOUR));
+      history.define("young", List.of("region", "endpoint", "version"), List.of());
+      history.live(HOUR + 1);
+      history.remove("old");
+      history.live(2 * HOUR);
+      history.define("old", by, List.of());
+      history.live(HOUR);
+      history.remove("young");
+      history.live(2 * DAY);
+      history.define("young", List.of("region", "endpoint", "version"), List.of());
+
+      AnswerJudge judge = new AnswerJudge(history);
+      Span all = new Span(history.first, history.latest());
+      assertThat(judge.breakdown(all, by, "").get("missing")).isEmpty();
+      assertThat(judge.breakdown(all, by, "old").get("missing")).hasSize(1);
+      judge.bestSource(all, all);
     }
   }
 

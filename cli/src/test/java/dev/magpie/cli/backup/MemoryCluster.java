@@ -1,7 +1,5 @@
 package dev.magpie.cli.backup;
 
-import dev.magpie.server.history.rollup.ViewArchivist.Folded;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +11,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.Backend;
@@ -33,10 +32,12 @@ import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.owner.Groups;
 import dev.magpie.server.group.state.UnpublishedLate;
+import dev.magpie.server.history.query.Share;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.Rollups;
 import dev.magpie.server.history.rollup.ViewArchivist;
+import dev.magpie.server.history.rollup.ViewArchivist.Folded;
 import dev.magpie.server.history.views.ViewThreads;
 import dev.magpie.server.history.views.Views;
 import dev.magpie.server.result.publish.ResultFeed;
@@ -98,6 +99,14 @@ final class MemoryCluster implements AutoCloseable {
 
   /** What the node is told at its next start. Its windows expire as they did. */
   long retentionMs;
+
+  /** It has no saved events, unless a test gives the rows that a scan would find. */
+  long oldestEvents = Long.MAX_VALUE;
+
+  Function<Windows, Share> scan =
+      any -> {
+        throw new AssertionError("it has no saved events");
+      };
 
   /** Runs before each read of results or summaries, and each step of a restore. */
   volatile Runnable beforeRequest = () -> {};
@@ -248,7 +257,8 @@ final class MemoryCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Folded> foldLate(long window, List<View> wanted, List<Integer> groups) {
+    public CompletableFuture<Folded> foldLate(
+        long window, List<View> wanted, List<Integer> groups) {
       throw new AssertionError("no group is ever away");
     }
 
@@ -409,7 +419,8 @@ final class MemoryCluster implements AutoCloseable {
       case "layout" -> context.layout();
       case "lookForRestored" -> past.lookFor((long) given[0]);
       case "lookForRestoredMarks" -> past.lookForMarks();
-      case "oldestEvents" -> Long.MAX_VALUE;
+      case "oldestEvents" -> oldestEvents;
+      case "share" -> completedFuture(scan.apply(new Windows((long) given[0], (long) given[1])));
       case "firstWindow" -> firstWindow;
       case "loans" -> new Loans(1L << 30);
       case "arrivalMs" -> OptionalLong.empty();

@@ -3,13 +3,23 @@ package dev.magpie.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.cli.backup.AnswerJudge.Span;
 import dev.magpie.cli.backup.RandomHistory.Trouble;
 import dev.magpie.protocol.BreakdownAnswer;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.server.history.query.Share;
 import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.view.Selection;
+import dev.magpie.summary.view.View;
+import dev.magpie.summary.view.ViewRecorder;
 import dev.magpie.summary.view.ViewSummaries;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -29,6 +39,51 @@ class ViewChoiceTest {
       assertThatThrownBy(() -> ask(history, "by=endpoint,version"))
           .hasMessageContaining("has no split");
     }
+  }
+
+  @Test
+  void theSavedEventsGiveWhatAViewLacksInAnAnswerAndInASeries() throws IOException {
+    try (RandomHistory history = new RandomHistory(new SplittableRandom(0), Set.of())) {
+      List<String> by = List.of("merchant", "region");
+      history.define("shops", by, List.of());
+      history.live(4);
+      history.remove("shops");
+      history.live(3);
+      history.define("shops", by, List.of());
+      history.live(2);
+      history.cluster.oldestEvents = history.first + 2;
+      AnswerJudge judge = new AnswerJudge(history);
+      Span all = new Span(history.first, history.latest());
+
+      history.cluster.scan = windows -> scanOf(history, windows, by);
+      JsonNode answer = judge.breakdown(all, by, "");
+      assertThat(answer.get("missing")).isEmpty();
+      assertThat(answer.get("events").asInt()).isEqualTo(history.saved.size());
+
+      history.cluster.scan = windows -> scanOf(history, windows, List.of("region"));
+      JsonNode series =
+          Json.read(
+              history.cluster.api.get(
+                  "/v1/series?step=2&where=region:r0&where=region:r1&" + all.parameters()),
+              JsonNode.class);
+      assertThat(series.get("missing")).isEmpty();
+      assertThat(series.get("points").findValues("region")).isNotEmpty();
+
+      history.cluster.scan =
+          windows -> {
+            throw Refusal.overloaded("the nodes are busy");
+          };
+      assertThat(judge.breakdown(all, by, "").get("missing")).hasSize(1);
+    }
+  }
+
+  private static Share scanOf(RandomHistory history, Windows windows, List<String> by) {
+    View view = View.of(new Selection(by, Map.of()));
+    ViewRecorder recorder = new ViewRecorder(List.of(view));
+    recorder.add(
+        new SavedRequest.Columns(
+            history.saved.stream().filter(one -> windows.contains(one.window())).toList()));
+    return new Share(recorder.summarize(0, ShardSet.of(0), 1), view, true, List.of());
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
+import dev.magpie.server.history.query.Share;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.Rollups;
@@ -182,6 +183,10 @@ public interface Backend {
   /** The same for a breakdown. */
   CompletableFuture<BreakdownAnswer> split(
       long from, long to, BreakdownQuestion question, LatencyQuestion latencies, LongConsumer room);
+
+  /** The same, as a part of a breakdown whose other windows come from views. */
+  CompletableFuture<Share> share(
+      long from, long to, EventFilter filter, List<String> by, LongConsumer room);
 
   /** From this window on, the events are within the retention. Older ones may still be kept. */
   long oldestEvents();

@@ -32,6 +32,7 @@ import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.net.NettyPeers;
 import dev.magpie.server.failover.takeover.FailoverController;
+import dev.magpie.server.history.query.Share;
 import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
@@ -308,6 +309,12 @@ final class NodeBackend implements Backend {
       LatencyQuestion latencies,
       LongConsumer room) {
     return coreAs(Role.API).queries().split(from, to, question, latencies, room);
+  }
+
+  @Override
+  public CompletableFuture<Share> share(
+      long from, long to, EventFilter filter, List<String> by, LongConsumer room) {
+    return coreAs(Role.API).queries().share(from, to, filter, by, room);
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
+import dev.magpie.server.history.query.Share;
 import dev.magpie.server.history.restore.Restores;
 import dev.magpie.server.history.rollup.LatencyQuestion;
 import dev.magpie.server.history.rollup.Rollups;
@@ -309,6 +310,12 @@ final class MemoryBackend implements Backend, RegionRegistry {
       BreakdownQuestion question,
       LatencyQuestion latencies,
       LongConsumer room) {
+    throw Refusal.unavailable("it has no logs to scan");
+  }
+
+  @Override
+  public CompletableFuture<Share> share(
+      long from, long to, EventFilter filter, List<String> by, LongConsumer room) {
     throw Refusal.unavailable("it has no logs to scan");
   }
 

@@ -133,10 +133,15 @@ record Coverage(List<Run> runs) {
             .toList());
   }
 
-  /** How many windows it holds, where one that lacks shards counts in part. */
-  double windows() {
+  /** How many of these windows it holds, where one that lacks shards counts in part. */
+  double windowsIn(long from, long to) {
     return runs.stream()
-        .mapToDouble(run -> (run.to - run.from + 1.0) * run.shards.size() / run.allShards)
+        .filter(run -> run.from <= to && from <= run.to)
+        .mapToDouble(
+            run ->
+                (Math.min(to, run.to) - Math.max(from, run.from) + 1.0)
+                    * run.shards.size()
+                    / run.allShards)
         .sum();
   }
 

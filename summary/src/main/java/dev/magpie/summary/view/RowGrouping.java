@@ -1,28 +1,17 @@
 package dev.magpie.summary.view;
 
-import dev.magpie.summary.RangeSummary.Gap;
-import dev.magpie.summary.latency.CountBounds;
-import dev.magpie.summary.view.Breakdown.Amounts;
-import dev.magpie.summary.view.Breakdown.SumBounds;
+import dev.magpie.summary.view.Grouped.Group;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/** Answers a question from the table that fits it: filters the rows, and joins them by its keys. */
+/** Puts a question to the table that fits it: filters the rows, and joins them by its keys. */
 final class RowGrouping {
-  /** Some of the table's rows, and a bound on their events that the table has not counted there. */
-  private record Group(Tally tally, Weight missed) {}
-
   private final View view;
   private final Selection question;
-  private final long doubtful;
   // The table's own.
   private final List<String> keys;
   private final Tally table;
@@ -33,8 +22,7 @@ final class RowGrouping {
   // A group can have only one row, so the counter table's bounds for that row hold.
   private final boolean oneRowEach;
 
-  RowGrouping(View view, Selection question, Tally root, long doubtful) {
-    this.doubtful = doubtful;
+  RowGrouping(View view, Selection question, Tally root) {
     this.view = view;
     this.question = question;
     keys = view.hasEachLabel() ? List.copyOf(question.keys()) : view.selection().by();
@@ -50,21 +38,20 @@ final class RowGrouping {
                         || question.where().getOrDefault(key, Set.of()).size() == 1);
   }
 
-  Breakdown answer(List<Gap> gaps, double... qs) {
+  Grouped group() {
     Map<Key, Group> groups = new TreeMap<>();
     table.children().forEach((values, row) -> place(values, row, groups));
-    List<Breakdown.Row> rows =
-        groups.entrySet().stream()
-            .map(group -> rowOf(group.getKey(), group.getValue(), qs))
-            .sorted(Comparator.comparingLong(row -> -row.events().lower()))
-            .toList();
-
-    return new Breakdown(
-        gaps,
-        totalOf(groups, Weight::events),
-        totalOf(groups, Weight::failed),
-        rows,
-        unlisted().events());
+    Weight listed =
+        groups.values().stream()
+            .map(one -> one.tally().counted())
+            .reduce(Weight.ZERO, Weight::plus);
+    Weight missed =
+        !question.by().isEmpty()
+            ? beyondTable.plus(dropped)
+            : groups.values().stream().map(Group::missed).findAny().orElse(unlisted());
+    return takesWholeTable()
+        ? new Grouped(groups, unlisted(), table.counted(), beyondTable)
+        : new Grouped(groups, unlisted(), listed, missed);
   }
 
   private void place(Key values, Tally row, Map<Key, Group> groups) {
@@ -73,22 +60,11 @@ final class RowGrouping {
     if (IntStream.range(0, keys.size()).allMatch(i -> question.admits(keys.get(i), values.get(i)))
         && (asked.length == 0 || !Arrays.stream(asked).allMatch(Key.ABSENT::equals))) {
       Weight missed = beyondTable.plus(oneRowEach ? row.missed() : dropped);
-      groups.computeIfAbsent(new Key(asked), key -> new Group(new Tally(), missed)).tally.add(row);
+      groups
+          .computeIfAbsent(new Key(asked), key -> new Group(new Tally(), missed))
+          .tally()
+          .add(row);
     }
-  }
-
-  /** Of all rows together, listed or not. */
-  private CountBounds totalOf(Map<Key, Group> groups, ToLongFunction<Weight> kind) {
-    if (takesWholeTable()) {
-      return boundsOf(kind.applyAsLong(table.counted()), kind.applyAsLong(beyondTable));
-    }
-    long listed =
-        groups.values().stream().mapToLong(group -> kind.applyAsLong(group.tally.counted())).sum();
-    Weight missed =
-        !question.by().isEmpty()
-            ? beyondTable.plus(dropped)
-            : groups.values().stream().map(Group::missed).findAny().orElse(unlisted());
-    return boundsOf(listed, kind.applyAsLong(missed));
   }
 
   private Weight unlisted() {
@@ -103,52 +79,5 @@ final class RowGrouping {
             || question.by().isEmpty()
             || question.by().stream()
                 .anyMatch(key -> !Selection.isLabel(key) || kept.containsKey(key)));
-  }
-
-  private Breakdown.Row rowOf(Key values, Group group, double... qs) {
-    Map<String, String> labels = new LinkedHashMap<>();
-    for (int i = 0; i < values.size(); i++) {
-      if (!values.get(i).equals(Key.ABSENT)) {
-        labels.put(question.by().get(i), values.get(i));
-      }
-    }
-    Tally row = group.tally;
-    Weight missed = group.missed;
-    boolean objective = view.isObjective();
-
-    return new Breakdown.Row(
-        Collections.unmodifiableMap(labels),
-        boundsOf(row.counted().events(), missed.events()),
-        boundsOf(row.counted().failed(), missed.failed()),
-        objective ? row.cells.from(CellRange.SLOW) : 0,
-        objective ? row.cells.from(CellRange.ONLY_FAILED) : 0,
-        objective
-            ? List.of()
-            : Arrays.stream(qs)
-                .mapToObj(q -> row.cells.quantile(q, missed.events(), doubtful))
-                .toList(),
-        amountsOf(row, missed),
-        row.floor().plus(missed).amount());
-  }
-
-  /** In the order of their units. */
-  static List<Amounts> amountsOf(Tally row, Weight missed) {
-    return new TreeMap<>(row.children())
-        .entrySet().stream()
-            .map(unit -> amountsOf(unit.getKey(), unit.getValue(), missed))
-            .toList();
-  }
-
-  private static Amounts amountsOf(Key name, Tally unit, Weight missedByRow) {
-    Weight least = unit.counted();
-    Weight most = least.plus(unit.missed()).plus(missedByRow);
-    return new Amounts(
-        name.get(0),
-        new SumBounds(least.amount(), most.amount()),
-        new SumBounds(least.failedAmount(), most.failedAmount()));
-  }
-
-  private static CountBounds boundsOf(long counted, long missed) {
-    return new CountBounds(counted, counted + missed);
   }
 }

@@ -178,9 +178,9 @@ public final class ViewSummaries {
     return new ViewSummaries(done);
   }
 
-  /** How many windows it has of the view, where one that lacks shards counts in part. */
-  public double windowsOf(View view) {
-    return find(view).map(summary -> summary.coverage().windows()).orElse(0.0);
+  /** How many of these windows it has of the view, where one that lacks shards counts in part. */
+  public double windowsOf(View view, long from, long to) {
+    return find(view).map(summary -> summary.coverage().windowsIn(from, to)).orElse(0.0);
   }
 
   /**
@@ -190,21 +190,40 @@ public final class ViewSummaries {
    *     all the windows that were merged
    */
   public Breakdown breakdown(View view, Selection question, long from, long to, double... qs) {
-    return breakdownInDoubt(view, question, from, to, 0, qs);
+    return new Asked(this, view, question)
+        .grouped()
+        .answer(question.by(), view.isObjective(), gapsOf(view, from, to), 0, qs);
   }
 
-  /** The same, with percentiles that hold even if any so many events are taken out. */
-  public Breakdown breakdownInDoubt(
-      View view, Selection question, long from, long to, long doubtful, double... qs) {
-    Selection.require(view.fits(question), "the view does not fit the question");
+  /** What a view lacks of these windows, which must include all that were merged. */
+  public List<Gap> gapsOf(View view, long from, long to) {
     Selection.require(from <= to, "the range ends before it begins");
-    Optional<ViewSummary> found = find(view);
-    List<Gap> gaps =
-        found
-            .map(summary -> summary.coverage().gapsIn(from, to))
-            .orElse(List.of(new Gap(from, to, ShardSet.of())));
-    Tally root = found.map(summary -> summary.root(view.rows(), view.width())).orElse(new Tally());
-    return new RowGrouping(view, question, root, doubtful).answer(gaps, qs);
+    return find(view)
+        .map(summary -> summary.coverage().gapsIn(from, to))
+        .orElse(List.of(new Gap(from, to, ShardSet.of())));
+  }
+
+  /** A question to one view, which must {@linkplain View#fits fit} it. */
+  public record Asked(ViewSummaries summaries, View view, Selection question) {
+    private Grouped grouped() {
+      Selection.require(view.fits(question), "the view does not fit the question");
+      Tally root =
+          summaries.find(view).map(one -> one.root(view.rows(), view.width())).orElse(new Tally());
+      return new RowGrouping(view, question, root).group();
+    }
+  }
+
+  /**
+   * One answer from views that have no event in common, and are asked for the same keys. It lists
+   * no gaps. Its percentiles hold even if any {@code doubtful} events are taken out.
+   */
+  public static Breakdown breakdownOf(List<Asked> parts, long doubtful, double... qs) {
+    Asked first = parts.get(0);
+    return parts.stream()
+        .map(Asked::grouped)
+        .reduce(Grouped::join)
+        .orElseThrow()
+        .answer(first.question.by(), first.view.isObjective(), List.of(), doubtful, qs);
   }
 
   /** The keys that the built-in view has a table for, in alphabetical order. */

@@ -71,7 +71,7 @@ public record WindowRows(List<Table> tables, boolean isWhole) {
     }
 
     public List<Amounts> amounts() {
-      return RowGrouping.amountsOf(tally, missed);
+      return Grouped.amountsOf(tally, missed);
     }
   }
 

@@ -171,6 +171,59 @@ class ViewPropertiesTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void boundsHoldHoweverLongEventsWaitAndWheneverCachesGo(long seed) {
+    Random random = randomOf(seed);
+    boolean exact = random.nextInt(3) == 0;
+    List<View> views = drawViews(random, exact ? View.DEFAULT_ROWS : upTo(100, random));
+    Traffic traffic = exact ? Traffic.tame(random) : Traffic.any(random);
+    ViewRecorder recorder =
+        new ViewRecorder(views, exact ? ViewRecorder.AMPLE_BYTES : 4096L * upTo(4096, random));
+    List<Request> events = new ArrayList<>();
+    for (Columns batch : batchesOf(drawEvents(traffic, 8000), events, random)) {
+      recorder.add(batch, upTo(8000, random));
+      if (random.nextInt(8) == 0) {
+        recorder.dropCaches();
+      }
+    }
+    ViewSummaries part = recorder.summarize(0, ShardSet.of(0), 1);
+    for (View view : views) {
+      for (Selection question : drawQuestions(view, random)) {
+        Breakdown answer = part.breakdown(view, question, 0, 0, ExactCount.QS);
+        ExactCount.check(answer, view, question, events, exact || view.isObjective());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void boundsHoldInAnAnswerFromDifferentViews(long seed) {
+    Random random = randomOf(seed);
+    boolean exact = random.nextInt(3) == 0;
+    Traffic traffic = exact ? Traffic.tame(random) : Traffic.any(random);
+    Selection question =
+        random.nextBoolean()
+            ? Selection.of("endpoint")
+            : Selection.of().where("endpoint", drawValues(random));
+    List<Request> events = new ArrayList<>();
+    List<ViewSummaries.Asked> parts = new ArrayList<>();
+    for (View kind :
+        List.of(
+            View.of(Selection.of("endpoint")),
+            View.of(Selection.of("merchant", "endpoint")),
+            View.LABELS)) {
+      View view = kind.withRows(exact ? View.DEFAULT_ROWS : upTo(60, random));
+      List<Request> some = drawEvents(traffic, upTo(1000, random));
+      events.addAll(some);
+      parts.add(new ViewSummaries.Asked(Columns.summarize(some, view), view, question));
+    }
+    Collections.shuffle(parts, random);
+
+    Breakdown answer = ViewSummaries.breakdownOf(parts, 0, ExactCount.QS);
+    ExactCount.check(answer, View.of(question), question, events, exact);
+  }
+
   private static void checkTree(List<View> views, Traffic traffic, int events, boolean exact) {
     Random random = traffic.random;
     List<Node> nodes = new ArrayList<>();

@@ -58,9 +58,10 @@ class ViewSummariesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> all.breakdown(View.LABELS, BY_ENDPOINT, 11, 12));
 
-    assertThat(all.windowsOf(View.LABELS)).isEqualTo(3);
-    assertThat(all.windowsOf(ENDPOINTS)).isStrictlyBetween(1.0, 2.0);
-    assertThat(all.windowsOf(View.objective(Map.of(), 5))).isZero();
+    assertThat(all.windowsOf(View.LABELS, 10, 14)).isEqualTo(3);
+    assertThat(all.windowsOf(View.LABELS, 11, 11)).isEqualTo(1);
+    assertThat(all.windowsOf(ENDPOINTS, 10, 14)).isStrictlyBetween(1.0, 2.0);
+    assertThat(all.windowsOf(View.objective(Map.of(), 5), 10, 14)).isZero();
   }
 
   @Test

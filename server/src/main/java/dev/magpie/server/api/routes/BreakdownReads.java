@@ -16,6 +16,9 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.routes.RangeReads.Scanner;
 import dev.magpie.server.api.routes.WindowParameters.Range;
+import dev.magpie.server.history.query.Share;
+import dev.magpie.server.history.query.SourcePlan;
+import dev.magpie.server.history.query.SourcePlan.Stretch;
 import dev.magpie.server.history.query.ViewAnswers;
 import dev.magpie.server.history.query.Viewed;
 import dev.magpie.server.history.query.Viewed.Source;
@@ -38,13 +41,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Breakdowns, and series with conditions. Of the views that fit, the one with the most windows
  * answers, and among equals the most exact. A scan of the saved events answers if none fits, or if
  * it has all of that view's windows and does better; it needs a token that may read those. A reader
- * may also name the view.
+ * may also name the view. Otherwise the windows that the view lacks come from the others, or from a
+ * scan, as a {@link SourcePlan} says.
  */
 final class BreakdownReads {
   static final String VIEW = "view";
@@ -75,7 +80,7 @@ final class BreakdownReads {
         scans ->
             read.choose(
                 scans.room,
-                viewed -> completedFuture(viewed.answer(read.question.top())),
+                choice -> read.answerOf(choice, scans),
                 () ->
                     scans.run(
                         () ->
@@ -96,7 +101,7 @@ final class BreakdownReads {
         scans ->
             read.choose(
                 scans.room,
-                viewed -> read.seriesOf(viewed, step, scans.room),
+                choice -> read.seriesOf(choice, step, scans),
                 () -> read.seriesOf(scans, step)));
   }
 
@@ -114,6 +119,9 @@ final class BreakdownReads {
             },
             workers);
   }
+
+  /** The best view's own answer to the whole range, and where to get what that lacks. */
+  private record Choice(Viewed viewed, RangeFacts.Stepped facts, SourcePlan plan) {}
 
   private final class Read {
     final Request request;
@@ -145,9 +153,9 @@ final class BreakdownReads {
 
     <T extends RangeAnswer> CompletableFuture<T> choose(
         AnswerRoom room,
-        Function<Viewed, CompletableFuture<T>> fromView,
+        Function<Choice, CompletableFuture<T>> fromView,
         Supplier<CompletableFuture<T>> scan) {
-      boolean mayScan = request.grant().mayReplay() && named == null;
+      boolean mayScan = mayScan();
       return ranges
           .fairly(request, () -> bestView(room))
           .thenCompose(
@@ -162,9 +170,9 @@ final class BreakdownReads {
                 if (best.isEmpty()) {
                   return scan.get();
                 }
-                Viewed viewed = best.get();
+                Viewed viewed = best.get().viewed;
                 if (!mayScan || !viewed.isWorseThanScan(backend.oldestEvents())) {
-                  return fromView.apply(viewed);
+                  return fromView.apply(best.get());
                 }
                 return completedFuture(null)
                     .thenCompose(now -> scan.get())
@@ -174,8 +182,12 @@ final class BreakdownReads {
                         found ->
                             found
                                 .map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> fromView.apply(viewed)));
+                                .orElseGet(() -> fromView.apply(best.get())));
               });
+    }
+
+    private boolean mayScan() {
+      return request.grant().mayReplay() && named == null;
     }
 
     private CompletableFuture<RangeFacts.Stepped> facts(Step least, Selection asked) {
@@ -183,7 +195,7 @@ final class BreakdownReads {
     }
 
     /** A view's counts are true under any definitions, but a name means the present one. */
-    private CompletableFuture<Optional<Viewed>> bestView(AnswerRoom room) {
+    private CompletableFuture<Optional<Choice>> bestView(AnswerRoom room) {
       if (!question.mayUseView()) {
         return completedFuture(Optional.empty());
       }
@@ -192,7 +204,7 @@ final class BreakdownReads {
           .thenComposeAsync(all -> bestAmong(all, room), workers);
     }
 
-    private CompletableFuture<Optional<Viewed>> bestAmong(List<Defined> all, AnswerRoom room) {
+    private CompletableFuture<Optional<Choice>> bestAmong(List<Defined> all, AnswerRoom room) {
       List<Source> sources = new ArrayList<>(List.of(Source.BUILT_IN));
       all.forEach(
           one ->
@@ -211,12 +223,12 @@ final class BreakdownReads {
     }
 
     /** If the built-in view lacks nothing, no declared view can do better, or hold it up. */
-    private CompletableFuture<Optional<Viewed>> bestAmong(
+    private CompletableFuture<Optional<Choice>> bestAmong(
         List<Source> sources, Selection asked, RangeFacts.Stepped facts, AnswerRoom room) {
-      Function<List<Source>, CompletableFuture<Optional<Viewed>>> among =
+      Function<List<Source>, CompletableFuture<Optional<Choice>>> among =
           some ->
               summaryOf(facts.points(), some.stream().map(Source::view).toList(), asked)
-                  .thenApplyAsync(kept -> bestOf(some, asked, facts.whole(), kept, room), workers);
+                  .thenApplyAsync(kept -> bestOf(some, asked, facts, kept, room), workers);
       boolean mayLackRegions =
           wantsRegions
               && sources.stream()
@@ -229,6 +241,7 @@ final class BreakdownReads {
           .thenCompose(
               first ->
                   first
+                          .map(Choice::viewed)
                           .filter(it -> it.width() == 0)
                           .filter(it -> it.range().missing().equals(facts.whole().missing()))
                           .isPresent()
@@ -252,37 +265,106 @@ final class BreakdownReads {
     }
 
     /** Among equals, the first. */
-    private Optional<Viewed> bestOf(
+    private Optional<Choice> bestOf(
         List<Source> sources,
         Selection asked,
-        RangeFacts facts,
+        RangeFacts.Stepped stepped,
         ViewSummaries kept,
         AnswerRoom room) {
-      double most = sources.stream().mapToDouble(one -> kept.windowsOf(one.view())).max().orElse(0);
+      RangeFacts facts = stepped.whole();
+      ToDoubleFunction<Source> windows =
+          one -> kept.windowsOf(one.view(), facts.from(), facts.to());
+      Function<Source, List<Share>> whole =
+          one -> List.of(Share.ofView(one, kept, facts.from(), facts.to()));
+      double most = sources.stream().mapToDouble(windows).max().orElse(0);
+      long scanFrom = mayScan() ? backend.oldestEvents() : Long.MAX_VALUE;
       return sources.stream()
-          .filter(one -> kept.windowsOf(one.view()) == most)
+          .filter(one -> windows.applyAsDouble(one) == most)
           .map(
               one -> {
-                ViewAnswers.makeRoom(room, kept, one.view(), latencies);
-                return viewed(facts, one, asked, kept);
+                ViewAnswers.makeRoom(room, whole.apply(one), latencies);
+                return viewed(facts, one, asked, whole.apply(one));
               })
           .min(
               Comparator.comparingLong(Viewed::width)
-                  .thenComparing(one -> regionsOf(one, facts, kept).isEmpty()));
+                  .thenComparing(one -> regionsOf(one, facts, whole.apply(one.source())).isEmpty()))
+          .map(
+              best ->
+                  new Choice(
+                      best,
+                      stepped,
+                      SourcePlan.of(
+                          best.source(),
+                          sources,
+                          kept,
+                          facts,
+                          backend.views()::pieceAround,
+                          scanFrom)));
     }
 
-    private Viewed viewed(RangeFacts facts, Source source, Selection asked, ViewSummaries kept) {
-      return ViewAnswers.ofView(facts, backend.layout().shards(), source, asked, kept, latencies);
+    private Viewed viewed(RangeFacts facts, Source source, Selection asked, List<Share> shares) {
+      int shards = backend.layout().shards();
+      return ViewAnswers.ofShares(facts, shards, source, asked, shares, latencies);
     }
 
-    /** Empty unless they are wanted, and the view has kept every region's rows. */
+    /** Empty unless they are wanted, and the shares have kept every region's rows. */
     private Optional<List<BreakdownAnswer.Row>> regionsOf(
-        Viewed all, RangeFacts facts, ViewSummaries kept) {
+        Viewed all, RangeFacts facts, List<Share> shares) {
       return Optional.of(all.source())
-          .filter(source -> wantsRegions && source.view().fits(all.byRegion()))
-          .map(source -> viewed(facts, source, all.byRegion(), kept))
+          .filter(any -> wantsRegions && shares.stream().allMatch(one -> one.fits(all.byRegion())))
+          .map(source -> viewed(facts, source, all.byRegion(), shares))
           .filter(regions -> regions.width() == 0)
           .map(regions -> regions.table().rows());
+    }
+
+    /** A restored piece may be of no use once it is cut, so the view's own answer may be better. */
+    CompletableFuture<BreakdownAnswer> answerOf(Choice choice, Scanner scans) {
+      Viewed own = choice.viewed;
+      if (choice.plan.isOnly(own.source())) {
+        return completedFuture(own.answer(question.top()));
+      }
+      RangeFacts facts = choice.facts.whole();
+      return ranges
+          .fairly(request, () -> sharesOf(choice, facts, scans))
+          .thenApplyAsync(shares -> viewed(facts, own.source(), own.asked(), shares), workers)
+          .thenApply(all -> all.range().windows() < own.range().windows() ? own : all)
+          .thenApply(best -> best.answer(question.top()));
+    }
+
+    /** It has made room for an answer from them. */
+    private CompletableFuture<List<Share>> sharesOf(Choice choice, RangeFacts part, Scanner scans) {
+      scans.room.endStep();
+      return inTurn(choice.plan.within(part), stretch -> shareOf(choice, stretch, scans))
+          .thenApplyAsync(
+              shares -> {
+                ViewAnswers.makeRoom(scans.room, shares, latencies);
+                return shares;
+              },
+              workers);
+    }
+
+    /** If a scan fails, the view says what it lacks. */
+    private CompletableFuture<Share> shareOf(Choice choice, Stretch stretch, Scanner scans) {
+      long from = stretch.from();
+      long to = stretch.to();
+      Source source = stretch.source();
+      if (source != null) {
+        List<RangeFacts> known = choice.facts.points();
+        long last = known.isEmpty() ? from - 1 : Math.min(to, known.get(known.size() - 1).to());
+        CompletableFuture<ViewSummaries> kept =
+            last < from
+                ? completedFuture(ViewSummaries.NONE)
+                : backend
+                    .views()
+                    .summaryOf(from, last, List.of(source.view()), choice.viewed.asked());
+        return kept.thenApply(found -> Share.ofView(source, found, from, to));
+      }
+      List<String> by = wantsRegions ? List.of(Selection.REGION) : question.by();
+      return completedFuture(stretch)
+          .thenCompose(
+              now -> scans.run(() -> backend.share(from, to, question.filter(), by, scans.room)))
+          .exceptionallyCompose(
+              failure -> shareOf(choice, new Stretch(from, to, choice.viewed.source()), scans));
     }
 
     /** Only of these windows. One that is published meanwhile is already listed as missing. */
@@ -296,26 +378,28 @@ final class BreakdownReads {
     }
 
     /** It has regions only if it has them exactly, in every point. */
-    CompletableFuture<Series> seriesOf(Viewed best, Step step, AnswerRoom room) {
-      room.endStep();
+    CompletableFuture<Series> seriesOf(Choice whole, Step step, Scanner scans) {
+      scans.room.endStep();
       return ranges.fairly(
           request,
           () ->
-              facts(step, best.asked())
+              facts(step, whole.viewed.asked())
                   .thenCompose(
-                      facts ->
-                          inTurn(facts.points(), point -> pointOf(best, point, room))
-                              .thenApply(points -> seriesOf(best, facts, points))));
+                      facts -> {
+                        Choice choice = new Choice(whole.viewed, facts, whole.plan);
+                        return inTurn(facts.points(), point -> pointOf(choice, point, scans))
+                            .thenApply(points -> seriesOf(whole.viewed, facts, points));
+                      }));
     }
 
-    private CompletableFuture<ViewedPoint> pointOf(Viewed best, RangeFacts point, AnswerRoom room) {
-      room.endStep();
-      return summaryOf(List.of(point), List.of(best.source().view()), best.asked())
+    private CompletableFuture<ViewedPoint> pointOf(Choice choice, RangeFacts point, Scanner scans) {
+      Viewed best = choice.viewed;
+      AnswerRoom room = scans.room;
+      return sharesOf(choice, point, scans)
           .thenApplyAsync(
-              kept -> {
-                ViewAnswers.makeRoom(room, kept, best.source().view(), latencies);
-                Viewed all = viewed(point, best.source(), best.asked(), kept);
-                Optional<List<BreakdownAnswer.Row>> regions = regionsOf(all, point, kept);
+              shares -> {
+                Viewed all = viewed(point, best.source(), best.asked(), shares);
+                Optional<List<BreakdownAnswer.Row>> regions = regionsOf(all, point, shares);
                 Function<List<BreakdownAnswer.Row>, Series.Piece> pieceOf =
                     rows -> Series.Piece.of(all.range(), all.table(), all.failedEvents(), rows);
                 return new ViewedPoint(

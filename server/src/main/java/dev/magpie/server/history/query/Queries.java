@@ -115,18 +115,30 @@ public final class Queries {
       BreakdownQuestion question,
       LatencyQuestion latencies,
       LongConsumer room) {
-    SplitRun.Scanner scanner =
-        (filter, by) ->
-            ask(
-                from,
-                to,
-                filter,
-                by,
-                room,
-                (covered, root) ->
-                    new SplitRun.Found(factsOf(covered, filter, root.summary()), root));
+    SplitRun.Scanner scanner = (filter, by) -> find(from, to, filter, by, room);
     return new SplitRun(question, latencies, scanner, room, threads, new CompletableFuture<>())
         .start();
+  }
+
+  /** The rows of a scan, to be joined with those of views. Fail the future to stop the work. */
+  public CompletableFuture<Share> share(
+      long from, long to, EventFilter filter, List<String> by, LongConsumer room) {
+    return ask(
+        from,
+        to,
+        filter,
+        by,
+        room,
+        (covered, root) -> Share.ofScan(foundOf(covered, filter, root), by));
+  }
+
+  private CompletableFuture<SplitRun.Found> find(
+      long from, long to, EventFilter filter, @Nullable List<String> by, LongConsumer room) {
+    return ask(from, to, filter, by, room, (covered, root) -> foundOf(covered, filter, root));
+  }
+
+  private SplitRun.Found foundOf(QueryRun.Covered covered, EventFilter filter, Scanned root) {
+    return new SplitRun.Found(factsOf(covered, filter, root.summary()), root);
   }
 
   private <T> CompletableFuture<T> ask(

@@ -44,13 +44,10 @@ public final class ViewAnswers {
       LongConsumer room) {
     // The scan knows its gaps. Its parts are filed under any windows, also outside the range.
     View view = scanned(question.by());
-    makeRoom(room, found, view, latencies);
+    room.accept(bytesToAnswer(found, view, latencies));
     Breakdown rows =
-        found.breakdownInDoubt(
-            view,
-            view.selection(),
-            Long.MIN_VALUE,
-            Long.MAX_VALUE,
+        ViewSummaries.breakdownOf(
+            List.of(new ViewSummaries.Asked(found, view, view.selection())),
             range.doubtfulEvents(),
             qsOf(latencies));
     // It has recorded only events that belong in a row, so their number is exact.
@@ -59,30 +56,31 @@ public final class ViewAnswers {
     return tableOf(question.by(), rows, latencies).top(question.top()).among(events, 0);
   }
 
-  /** Tells the room what an answer from this view will take. It may throw a refusal. */
-  public static void makeRoom(
-      LongConsumer room, ViewSummaries kept, View view, LatencyQuestion latencies) {
-    room.accept(kept.decodedSize(view, latencies.quantiles().size()).withAnswer());
+  /** Tells the room what an answer from these will take. It may throw a refusal. */
+  public static void makeRoom(LongConsumer room, List<Share> shares, LatencyQuestion latencies) {
+    room.accept(
+        shares.stream().mapToLong(one -> bytesToAnswer(one.rows(), one.view(), latencies)).sum());
   }
 
-  /** The summaries must be those of the range, and the view must fit. */
-  public static Viewed ofView(
+  private static long bytesToAnswer(ViewSummaries kept, View view, LatencyQuestion latencies) {
+    return kept.decodedSize(view, latencies.quantiles().size()).withAnswer();
+  }
+
+  /** The shares must fit, and make up the range in order. The answer names the source. */
+  public static Viewed ofShares(
       RangeFacts range,
       int allShards,
       Viewed.Source source,
       Selection asked,
-      ViewSummaries kept,
+      List<Share> shares,
       LatencyQuestion latencies) {
     Breakdown rows =
-        kept.breakdownInDoubt(
-            source.view(),
-            asked,
-            range.from(),
-            range.to(),
+        ViewSummaries.breakdownOf(
+            shares.stream().map(one -> one.asked(asked)).toList(),
             range.doubtfulEvents(),
             qsOf(latencies));
     List<Missing> gaps =
-        range.unexplained(missingIn(rows, source.since(), kept, source.view()), allShards);
+        range.unexplained(shares.stream().flatMap(one -> one.gaps().stream()).toList(), allShards);
     return new Viewed(
         source,
         asked,
@@ -112,7 +110,7 @@ public final class ViewAnswers {
             from,
             to);
     Breakdown.Row row = found.rows().isEmpty() ? null : found.rows().get(0);
-    List<Missing> gaps = missingIn(found, since, kept, view);
+    List<Missing> gaps = missingIn(kept, view, since, from, to);
     return row == null
         ? new SloStatus.Counts(0, 0, 0, 0, gaps)
         : new SloStatus.Counts(
@@ -126,12 +124,11 @@ public final class ViewAnswers {
   /**
    * A view lacks whole windows for three reasons: before its first, between, and not yet folded.
    */
-  private static List<Missing> missingIn(
-      Breakdown found, long since, ViewSummaries kept, View view) {
+  static List<Missing> missingIn(ViewSummaries kept, View view, long since, long from, long to) {
     RangeSet<Long> unfolded = TreeRangeSet.create(Set.of(Range.atLeast(kept.unfoldedFrom(view))));
     kept.owed().forEach(run -> unfolded.add(Range.closedOpen(run.from(), run.to() + 1)));
     List<Missing> missing = new ArrayList<>();
-    for (Gap gap : found.gaps()) {
+    for (Gap gap : kept.gapsOf(view, from, to)) {
       String reason = WindowRuns.reasonOf(gap);
       long end = gap.to() + 1;
       long next = gap.whole() ? Longs.constrainToRange(since, gap.from(), end) : gap.from();

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -89,6 +90,17 @@ public final class ViewArchive {
                                         found.awaiting(
                                             unfolded(views, stored, span),
                                             owed(lane, stored, span)))));
+  }
+
+  /** The fewest windows that can be read with this one: itself, or its hour once that is old. */
+  public Windows pieceAround(long window) {
+    Hours hours = new Hours(context.layout().windowMs(), Long.MIN_VALUE);
+    long hour = hours.hourOf(window);
+    long start = hours.startOf(hour);
+    return !archive.history().isKept()
+            || Math.max(start, past.firstWindow()) >= past.oldestSummary()
+        ? new Windows(window, window)
+        : new Windows(start, hours.startOf(hour + 1) - 1);
   }
 
   private Map<View, Long> unfolded(List<View> views, Stored stored, WindowRuns span) {

@@ -2,6 +2,7 @@ package dev.magpie.server.history.views;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.ViewDefinition;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
@@ -101,6 +102,11 @@ public final class Views {
       long from, long to, List<View> views, Selection question) {
     String label = views.contains(View.LABELS) ? Iterables.getOnlyElement(question.keys()) : null;
     return archive.summaryOf(from, to, views, label);
+  }
+
+  /** See {@link ViewArchive#pieceAround}. */
+  public Windows pieceAround(long window) {
+    return archive.pieceAround(window);
   }
 
   /** See {@link ViewArchivist#lagMs}. Only the publisher knows it. */
