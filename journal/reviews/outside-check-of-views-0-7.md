@@ -25,7 +25,7 @@ In a view by request id it checks only the bounds on events, also in rows withou
 ## Leads that are left
 
 - A smaller publisher cannot fold the blocks of a larger one's entries of over 4 MB. Blocks, hours and trimming then stall, and only a debug line says so.
-- [A lane waits for an absent group](../bugs/open/views-wait-for-absent-group.md). A failure that repeats in a fold holds it too, and the log names only the groups.
+- [A lane waits for an absent group](../bugs/0.7/views/views-wait-for-absent-group.md). A failure that repeats in a fold holds it too, and the log names only the groups.
 - A view that is removed and added again while its lane is behind lacks the windows that were folded in between.
 - A definition whose second write fails stays listed with an unsettled first window, until it is set again.
 - On a `small` node, twelve wide views took 3 s for each window, mostly for their rows. With windows of a second they may never catch up.
