@@ -46,6 +46,7 @@ class FormatShapesTest {
   /** The records that lie as JSON in the metadata, on a disk or in a storage node's answer. */
   private static final Set<String> STORED =
       Set.of(
+          "Arrears",
           "Attendance$Notes",
           "Bookies$Extent",
           "ClusterDefinition",
