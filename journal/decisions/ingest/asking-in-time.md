@@ -1,6 +1,6 @@
 # A node asks for longer intervals while it still has room
 
-Status: in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Only its first version has run on real machines.
+Status: in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Only its first version has run on real machines. Later: [receipts do wait for the seal](../results/what-a-seal-waits-for.md).
 
 ## The problem
 
