@@ -185,3 +185,5 @@ On one tree in between, 4 of the simulation's 2,000 seeds failed. In two a group
 They were not traced, and the seeds passed once the numbers had shifted. We did not measure how often other seeds fail on 0.6.0.
 
 `CutShort.aMissingBatchOfASenderWithoutWatermarksMarksItsWindow` failed after a shift, since its sender repeated an answered batch by chance. By the rule that is a fault. The sender now repeats none, and the assertions are unchanged. Someone who did not make that change has read it, and found it as strict.
+
+`Overload.soItDoesWhileAResultIsDue` failed with its second seed when readers began to wait for results: three logs were claimed. By reading, the test makes the processors contended 200 ms into the pause, and a standby whose last heartbeat was 100 ms old claims at that very moment. It was not traced, and the next change shifted the numbers.
