@@ -40,7 +40,6 @@ final class Counter extends RunningWeight {
   // Its own, and those of its texts and of its missed weight.
   private int fixedBytes;
   private @Nullable RunningWeight missed;
-  // What a row's cells of one byte have lost by wrapping round.
   private @Nullable CellRange carries;
 
   private Counter[] children = NO_CHILDREN;
@@ -116,11 +115,14 @@ final class Counter extends RunningWeight {
     };
   }
 
-  /** For a row whose cell has wrapped round. */
-  void carry(int cell, CounterStore store) {
+  /** For those of a row's events that its cells of one byte do not have. */
+  void carry(int cell, long count, CounterStore store) {
+    if (count == 0) {
+      return;
+    }
     store.counterBytes -= ownBytes();
     carries = carries == null ? new CellRange() : carries;
-    carries.add(cell, 1 << Byte.SIZE);
+    carries.add(cell, count);
     store.counterBytes += ownBytes();
   }
 

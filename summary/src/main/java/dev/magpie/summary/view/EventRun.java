@@ -30,7 +30,7 @@ final class EventRun {
   boolean[] failed = {};
   final SomeEvents failures = new SomeEvents();
   // For objectives.
-  private long[] latenciesUs = {};
+  long[] latenciesUs = {};
   // For the other views. An event without an amount has the absent unit, and 0.
   char[] cells = {};
   int[] units = {};

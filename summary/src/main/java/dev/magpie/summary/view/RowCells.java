@@ -25,7 +25,7 @@ final class RowCells {
     this.width = view.isObjective() ? CellRange.SLOW + 1 : CellRange.CELLS;
     this.rows = rows;
     // Events without a row are added to cells that nobody reads.
-    rows.words[Slots.EVENTS] = PACKED_CELLS + 1;
+    rows.addEvents(Slots.NONE, PACKED_CELLS + 1);
     rows.setMore(Slots.NONE, extend());
   }
 
@@ -58,7 +58,7 @@ final class RowCells {
 
   /** Adds any event to its row, and returns whether the cell has wrapped round to 0. */
   boolean add(int row, int cell) {
-    long events = ++rows.words[Slots.WIDTH * row + Slots.EVENTS];
+    long events = rows.addEvents(row, 1);
     if (events <= PACKED_CELLS + 1) {
       addEarly(row, events, cell);
       return false;
@@ -103,7 +103,7 @@ final class RowCells {
     return at;
   }
 
-  private boolean hasBytes(int row) {
+  boolean hasBytes(int row) {
     return rows.eventsOf(row) > PACKED_CELLS;
   }
 

@@ -177,6 +177,12 @@ final class Slots {
     return left;
   }
 
+  /** Returns how many it then has. */
+  long addEvents(int slot, long count) {
+    words[WIDTH * slot + EVENTS] += count;
+    return eventsOf(slot);
+  }
+
   long eventsOf(int slot) {
     return words[WIDTH * slot + EVENTS];
   }

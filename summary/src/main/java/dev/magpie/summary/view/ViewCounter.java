@@ -40,7 +40,39 @@ final class ViewCounter {
     for (Condition condition : conditions) {
       condition.filter(run, turn);
     }
-    addByKeys(run, turn);
+    int onlyRow = view.isObjective() && view.width() == 0 ? store.rows.find(0) : Slots.NONE;
+    if (onlyRow != Slots.NONE && store.cells.hasBytes(onlyRow)) {
+      addOutcomes(run, turn, onlyRow);
+    } else {
+      addByKeys(run, turn);
+    }
+  }
+
+  /** An objective's one row needs only the sums. */
+  private void addOutcomes(EventRun run, Turn turn, int row) {
+    long[] keys = turn.keys;
+    long[] latenciesUs = run.latenciesUs;
+    long underUs = view.underUs();
+    long leftOut = 0;
+    long slow = 0;
+    for (int i = 0; i < turn.count; i++) {
+      leftOut += keys[i] >>> 63;
+      slow += ((underUs - latenciesUs[turn.from + i]) & ~keys[i]) >>> 63;
+    }
+    Counter counter = store.rows.counterIn(row);
+    long onlyFailed = 0;
+    int end = run.failures.countBelow(turn.from + turn.count);
+    for (int at = run.failures.countBelow(turn.from); at < end; at++) {
+      int event = run.failures.events[at];
+      if (keys[event - turn.from] != Turn.NO_KEY) {
+        counter.failed++;
+        onlyFailed += latenciesUs[event] > underUs ? 0 : 1;
+      }
+    }
+    store.rows.addEvents(row, turn.count - leftOut);
+    counter.carry(CellRange.GOOD, turn.count - leftOut - slow - onlyFailed, store);
+    counter.carry(CellRange.ONLY_FAILED, onlyFailed, store);
+    counter.carry(CellRange.SLOW, slow, store);
   }
 
   private void findKeys(EventRun run, Turn turn) {
@@ -76,7 +108,7 @@ final class ViewCounter {
 
   private void addToRow(int row, int cell) {
     if (store.cells.add(row, cell) && row != Slots.NONE) {
-      store.rows.counterIn(row).carry(cell, store);
+      store.rows.counterIn(row).carry(cell, 1 << Byte.SIZE, store);
     }
   }
 

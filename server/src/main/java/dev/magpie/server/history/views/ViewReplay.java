@@ -29,8 +29,8 @@ record ViewReplay(Context context, ViewMemory memory, int group, List<View> view
   /** After so much of the log the thread takes other work, or gives way to a result. */
   private static final int STEP_BYTES = 64 << 10;
 
-  /** Each view counts so many in its turn. More would push its rows out of the cache. */
-  private static final int WAITING_EVENTS = 16_384;
+  /** Each view counts so many in its turn, which repays bringing its rows into the cache. */
+  private static final int WAITING_EVENTS = 48_000;
 
   static ViewSummaries partOf(ViewRecorder recorder, Layout layout, int group, long window) {
     ShardSet shards = ShardSet.range(layout.firstShardOf(group), layout.firstShardOf(group + 1));
