@@ -52,7 +52,7 @@ final class Condition {
     return verdicts[value];
   }
 
-  /** The other numbers will stand for other texts. */
+  /** Forgets its verdicts on all other numbers, which may come to stand for other texts. */
   void keepOnly(BitSet used) {
     verdicts = Arrays.copyOf(verdicts, Math.min(verdicts.length, used.length()));
     for (int value = 0; value < verdicts.length; value++) {

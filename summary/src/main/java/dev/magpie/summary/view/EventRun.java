@@ -4,6 +4,7 @@ import dev.magpie.summary.view.EventColumns.Column;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +21,8 @@ final class EventRun {
   private final boolean hasHistograms;
   private final int eventBytes;
   private final Tuples tuples;
-  private final ColumnReader<String> names;
+  private final ColumnReader<String> regions;
+  private final ColumnReader<String> unitNames;
   private final TextSieve sieve;
   private final ColumnReader<String> merchants;
   // Of the texts that the readers had kept at the last sweep.
@@ -59,7 +61,9 @@ final class EventRun {
     this.eventBytes =
         1 + (hasObjectives ? 8 : 0) + (hasHistograms ? 14 : 0) + Integer.BYTES * values.length;
     this.tuples = new Tuples(texts, named, keepsAllLabels);
-    this.names = new ColumnReader<>(texts::numberOf, texts::numberOf);
+    this.regions = new ColumnReader<>(texts::numberOf, texts::numberOf);
+    ToIntFunction<String> ofUnit = name -> name.isEmpty() ? Texts.PLAIN_UNIT : texts.numberOf(name);
+    this.unitNames = new ColumnReader<>(ofUnit, ofUnit);
     this.sieve = new TextSieve(views, Selection.MERCHANT);
     this.merchants =
         new ColumnReader<>(
@@ -90,7 +94,7 @@ final class EventRun {
     readLabels(batch, picked);
     for (int key = labelKeys; key < keys.size(); key++) {
       switch (keys.get(key)) {
-        case Selection.REGION -> names.read(batch.regions(), picked, values[key], size);
+        case Selection.REGION -> regions.read(batch.regions(), picked, values[key], size);
         case Selection.MERCHANT -> merchants.read(batch.merchants(), picked, values[key], size);
         default ->
             Arrays.fill(values[key], size, size + picked.count, texts.numberOf(batch.source()));
@@ -186,7 +190,7 @@ final class EventRun {
       Arrays.fill(units, size, size + picked.count, Texts.ABSENT);
       return;
     }
-    names.read(column, picked, units, size);
+    unitNames.read(column, picked, units, size);
     payments.makeRoom(picked.count);
     int[] paying = payments.events;
     int end = payments.count;
@@ -210,7 +214,7 @@ final class EventRun {
   /** Sets the texts that it needs for later batches. It must be empty, and so must the set. */
   void mark(BitSet used) {
     tuples.mark(used);
-    merchants.forEachListed(used::set);
+    List.of(regions, unitNames, merchants).forEach(reader -> reader.forEachListed(used::set));
     listedBytes = used.stream().mapToLong(texts::heapBytesOf).sum();
   }
 
@@ -227,7 +231,8 @@ final class EventRun {
         + merchants.heapBytes()
         + sieve.heapBytes()
         + tuples.heapBytes()
-        + names.heapBytes()
+        + regions.heapBytes()
+        + unitNames.heapBytes()
         + listedBytes;
   }
 }

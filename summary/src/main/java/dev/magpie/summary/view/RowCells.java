@@ -70,7 +70,7 @@ final class RowCells {
   private void addEarly(int row, long events, int cell) {
     long packed = rows.moreOf(row);
     if (events <= PACKED_CELLS) {
-      rows.setMore(row, packed << CELL_BITS | cell);
+      rows.setMore(row, (packed << CELL_BITS) | cell);
       return;
     }
     int at = freeCount > 0 ? free[--freeCount] : extend();

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class Texts {
   static final int ABSENT = 0;
 
+  /** The unit of an amount that names none. Its text is empty too, but it is there. */
+  static final int PLAIN_UNIT = 1;
+
   /** Of a number. A key has up to three, the first one lowest. */
   static final int BITS = 21;
 
   private static final int MOST = (1 << BITS) - 1;
   private static final int ENTRY_BYTES = 64;
 
-  private byte[] @Nullable [] bytes = {{}, null};
+  private byte[] @Nullable [] bytes = {{}, {}};
   private int[] hashes = new int[2];
   // The secret half of a text's hash above its number, or 0. At most half are taken.
   private long[] places = new long[4];
@@ -31,7 +34,7 @@ final class Texts {
   private long freshBytes;
 
   static long keyOf(int first, int second) {
-    return first | (long) second << BITS;
+    return first | ((long) second << BITS);
   }
 
   static int numberIn(long key, int index) {
@@ -58,7 +61,7 @@ final class Texts {
     int number = freeNumber();
     bytes[number] = Arrays.copyOfRange(text, from, to);
     hashes[number] = (int) hash;
-    places[at] = hash >>> Integer.SIZE << Integer.SIZE | number;
+    places[at] = ((hash >>> Integer.SIZE) << Integer.SIZE) | number;
     freshBytes += ENTRY_BYTES + to - from;
     if (2 * ++count > places.length) {
       arrange(2 * places.length);
@@ -143,7 +146,7 @@ final class Texts {
   /** Forgets all other texts, whose numbers are then given again. */
   void keepOnly(BitSet used) {
     count = 0;
-    for (int number = 1; number < bytes.length; number++) {
+    for (int number = PLAIN_UNIT + 1; number < bytes.length; number++) {
       if (used.get(number)) {
         count++;
       } else {
@@ -152,7 +155,7 @@ final class Texts {
     }
 
     arrange(4 * Integer.highestOneBit(count + 1));
-    bytes = Arrays.copyOf(bytes, Math.max(1, used.length()));
+    bytes = Arrays.copyOf(bytes, Math.max(PLAIN_UNIT + 1, used.length()));
     hashes = Arrays.copyOf(hashes, bytes.length);
     lastGiven = ABSENT;
     freshBytes = 0;

@@ -157,7 +157,8 @@ public final class ViewRecorder {
     }
     counters.forEach(counter -> counter.mark(used));
     texts.keepOnly(used);
-    counters.forEach(counter -> counter.conditions().forEach(one -> one.keepOnly(used)));
+    BitSet judged = caches == null ? new BitSet() : used;
+    counters.forEach(counter -> counter.conditions().forEach(one -> one.keepOnly(judged)));
   }
 
   private long readerBytes() {

@@ -2,6 +2,7 @@ package dev.magpie.summary.view;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.latency.CountBounds;
@@ -125,6 +126,21 @@ class ViewLimitsTest {
       assertThat(row.amounts().get(0).unit()).isEqualTo("USD");
       assertThat(row.amounts().get(0).sum().lower()).isEqualTo(row.amounts().get(0).sum().upper());
     }
+  }
+
+  @Test
+  void anAmountThatNamesNoUnitIsStillSummed() {
+    List<Request> events =
+        many(900, i -> i % 3 == 0 ? endpoint(1) : endpoint(1).paying(5, i % 3 == 1 ? "" : "USD"));
+    ViewRecorder recorder = new ViewRecorder(List.of(View.LABELS));
+    recorder.add(Columns.of(events.subList(0, 450)));
+    recorder.dropCaches();
+    recorder.add(Columns.of(events.subList(450, 900)));
+    Breakdown answer = check(recorder.summarize(0, ShardSet.of(0), 1), BY_ENDPOINT, events, true);
+
+    assertThat(answer.rows().get(0).amounts())
+        .extracting(Breakdown.Amounts::unit, one -> one.sum().lower().intValue())
+        .containsExactly(tuple("", 1500), tuple("USD", 1500));
   }
 
   @Test

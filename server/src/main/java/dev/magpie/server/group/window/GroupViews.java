@@ -50,7 +50,9 @@ public final class GroupViews {
     }
 
     void add(GroupEntry entry, List<LoggedBatch> batches) {
-      for (long w = Math.max(wholeFrom, entry.open().oldest()); w <= entry.reached(); w++) {
+      for (long w = Math.max(wholeFrom, entry.open().oldest());
+          w <= entry.reached();
+          w = Math.max(wholeFrom, w + 1)) {
         ViewRecorder recorder =
             recorders.computeIfAbsent(w, any -> new ViewRecorder(among(wanted.get()), roomBytes));
         recordAndKeepDecoded(recorder, WAITING_EVENTS, layout, w, entry.open(), batches);
@@ -58,7 +60,6 @@ public final class GroupViews {
           // Wide views would cost more than all else that this thread does. They need a replay,
           // which the others may as well share.
           forgetThrough(w + WINDOWS_AFTER_A_FLOOD);
-          return;
         }
       }
     }
