@@ -23,6 +23,7 @@ final class Audience {
   private static final int POOR_TRIAL_PAUSE = 6;
 
   final String name;
+  private final int settlingWindows;
   private Coverage probe = new Coverage(NameList.NONE);
   private long events;
   private long lastEvents;
@@ -31,9 +32,12 @@ final class Audience {
   private int windowsToTrial;
   private int poorTrials;
   private int uselessWindows;
+  private boolean tried;
 
-  Audience(String name) {
+  /** {@code settlingWindows} pass before a list that is rough or inherited is put to a trial. */
+  Audience(String name, int settlingWindows) {
     this.name = name;
+    this.settlingWindows = settlingWindows;
   }
 
   NameList list() {
@@ -42,6 +46,22 @@ final class Audience {
 
   void use(NameList list) {
     probe = list.id() == probe.list.id() ? probe : new Coverage(list);
+    if (!tried && list.id() != NameList.NO_ID) {
+      // An earlier owner has tried it, and a new one has a backlog to save.
+      tried = true;
+      settle();
+    }
+  }
+
+  /** A backlog says nothing of the usual traffic, so only a loss of worth ends this pause. */
+  private void settle() {
+    triedEvents = Long.MAX_VALUE / GROWTH_FOR_TRIAL;
+    windowsToTrial = settlingWindows;
+  }
+
+  /** Whether no list has been made for it yet. */
+  boolean isUntried() {
+    return !tried;
   }
 
   void note(Batch batch) {
@@ -61,12 +81,16 @@ final class Audience {
   }
 
   /** The worth is that of the list with which the trial has left it. */
-  void noteTrial(double worth, long eventsInWindow) {
+  void noteTrial(double worth, long eventsInWindow, boolean rough) {
+    tried = true;
     bestWorth = worth;
     triedEvents = eventsInWindow;
     uselessWindows = isUseful(worth) ? 0 : uselessWindows;
     // The traffic may have shifted between the sample and the test, so the first pauses are short.
     windowsToTrial = worth > GOOD_WORTH ? TRIAL_PAUSE : Math.min(++poorTrials, POOR_TRIAL_PAUSE);
+    if (rough) {
+      settle();
+    }
   }
 
   private boolean isUseful(double worth) {

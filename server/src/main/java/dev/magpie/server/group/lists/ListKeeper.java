@@ -3,6 +3,7 @@ package dev.magpie.server.group.lists;
 import static java.util.Comparator.comparingLong;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.NameList;
 import dev.magpie.server.Context;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -33,6 +34,10 @@ public final class ListKeeper {
   private static final int TRIAL_SHARE = 16;
 
   private static final int ALLOWANCE_PER_TRIAL = 16;
+
+  // In windows.
+  private static final int LEAST_SETTLING = 2;
+  private static final int SETTLING_CHOICES = 3;
 
   private final Context context;
   private final OwnerTerm term;
@@ -75,7 +80,12 @@ public final class ListKeeper {
   }
 
   private Audience audienceOf(String name) {
-    return audiences.computeIfAbsent(name, Audience::new);
+    return audiences.computeIfAbsent(name, first -> new Audience(name, settlingWindows()));
+  }
+
+  /** It differs by group, so that a node does not make and ship all its lists in one window. */
+  private int settlingWindows() {
+    return LEAST_SETTLING + Math.floorMod(Layout.hashOf(term.log()), SETTLING_CHOICES);
   }
 
   /** Call it several times in each window. It does little while a result may be waiting. */
@@ -165,7 +175,7 @@ public final class ListKeeper {
       next.removeIf(live -> live.audience().equals(audience.name) && !isNewest(live));
       next.add(new LiveList(audience.name, candidate.list));
     }
-    audience.noteTrial(worth, events);
+    audience.noteTrial(worth, events, ending.isRough());
   }
 
   /** For the busiest audience that wants one. To oust another, it must be twice as busy. */

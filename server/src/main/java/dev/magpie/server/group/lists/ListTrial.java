@@ -31,6 +31,15 @@ final class ListTrial {
 
   private static final int LEAST_TESTED = 1_000;
 
+  /**
+   * Without a list every event costs about twice as much. So a busy audience's first is made of
+   * this many events, and senders have it within a second or two.
+   */
+  private static final int ROUGH_EVENTS = 100_000;
+
+  /** A later sample takes at most so many in a window, evenly, since each costs about 100 ns. */
+  private static final int MOST_SAMPLED = 2_000_000;
+
   final Audience audience;
   final long beganMs;
   final Coverage present;
@@ -42,6 +51,9 @@ final class ListTrial {
   private @Nullable Coverage candidate;
   private long sampledMs;
   private long events;
+  private long sampled;
+  private long ageMs;
+  private boolean rough;
 
   /** The sample takes at most {@code roomBytes}, or half as much again with labels. */
   ListTrial(Audience audience, long nowMs, long windowMs, long roomBytes) {
@@ -60,7 +72,8 @@ final class ListTrial {
     if (candidate != null) {
       candidate.add(batch);
       present.add(batch);
-    } else if (!merchants.isFull()) {
+    } else if (!hasSampledEnough() && isDue()) {
+      sampled += batch.size();
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         merchants.add(event.merchantBytes(), event.merchantOffset(), event.merchantLength());
         if (batch.hasLabels()) {
@@ -71,12 +84,27 @@ final class ListTrial {
         byte[] name = region.getBytes(StandardCharsets.UTF_8);
         regions.add(name, 0, name.length);
       }
+      rough = sampled >= ROUGH_EVENTS && audience.isUntried();
     }
+  }
+
+  private boolean isDue() {
+    return audience.isUntried() || sampled <= MOST_SAMPLED * ageMs / windowMs;
+  }
+
+  private boolean hasSampledEnough() {
+    return rough || merchants.isFull();
+  }
+
+  /** Whether the sample was cut short, so that a better list may follow. */
+  boolean isRough() {
+    return rough;
   }
 
   /** Gives the new list once it is tested. Its id comes from the seed and from its content. */
   @Nullable Coverage advance(long nowMs, List<?> seed) {
-    if (candidate == null && (merchants.isFull() || nowMs - beganMs >= windowMs)) {
+    ageMs = nowMs - beganMs;
+    if (candidate == null && (hasSampledEnough() || nowMs - beganMs >= windowMs)) {
       sampledMs = nowMs;
       long nameBytes = Math.min(MAX_NAME_BYTES, roomBytes / 8);
       List<String> names = merchants.busiest(LEAST_COUNT, MAX_MERCHANTS, nameBytes);
