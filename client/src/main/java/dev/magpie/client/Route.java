@@ -59,6 +59,7 @@ final class Route {
   private @Nullable Greeted spare;
   private long keepSpareUntilMs;
   private boolean takesQuestions;
+  private boolean hasSought;
   // The last node that was named as the owner, in a hint or an answer.
   private @Nullable String named;
   // Of the present silence: whether the spare has answered, the owner that it has named, and when
@@ -212,8 +213,23 @@ final class Route {
     link.send(Frames.question(source));
   }
 
+  /**
+   * For a client that has had nothing to send. Otherwise a fleet's first batches would be
+   * forwarded, and all its clients would move, just when the load comes.
+   */
+  void seekOwner(long nowMs) {
+    if (current != null && !hasSought && canAsk(nowMs)) {
+      hasSought = true;
+      hintsFromMs = nowMs;
+      current.send(Frames.question(source));
+    }
+  }
+
   /** The answer to the question, or news of a change. Null if no one node is the best. */
   void heardOfOwner(Link link, @Nullable String url, long nowMs) {
+    if (link.equals(current) && hasSought && !searching) {
+      hinted(url, nowMs);
+    }
     if (spare == null || !link.equals(spare.link) || !searching || current == null) {
       return;
     }

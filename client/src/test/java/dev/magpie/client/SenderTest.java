@@ -1153,6 +1153,19 @@ class SenderTest {
     }
   }
 
+  @Test
+  void anIdleClientGoesToItsOwnerBeforeItsFirstBatch() {
+    World world = new World();
+    world.host.makeOwner("b");
+    world.host.run(100);
+    assertThat(world.sender.node()).contains("b");
+
+    world.load(1000);
+    world.assertAllSavedOnce();
+    assertThat(world.a.batches).isZero();
+    assertThat(world.host.questions).isEqualTo(1);
+  }
+
   /** Its node owns its group, and c would take that over. */
   private static World atItsOwner(long seed) {
     World world = new World(seed, 100);
