@@ -61,8 +61,12 @@ public final class SampleWindow {
       new LiveLists(List.of(new LiveList(TokenLimits.EVERYONE, LIST)));
 
   // Enough calls for the last tier of the JIT, and enough events to fill a shard's tables.
-  private static final int ENTRIES_PER_GROUP = 400;
-  private static final int BATCHES_PER_ENTRY = 24;
+  private static final int ENTRIES_PER_GROUP = 300;
+  private static final int BATCHES_PER_ENTRY = 12;
+
+  /** The entries repeat, since encoding is the senders' work and costs more than all the rest. */
+  private static final int DISTINCT_ENTRIES = 16;
+
   private static final int FOLDS = 6;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -113,10 +117,15 @@ public final class SampleWindow {
     WindowRecorder recorder = new WindowRecorder(LAYOUT, FOLD, group, WINDOW);
     EntryReader reader = new EntryReader();
     reader.pass(entryOf(GroupEntry.Kind.LISTS, LISTS.toItems()));
+    List<List<byte[]>> frames = new ArrayList<>();
     for (int sequence = 0; sequence < ENTRIES_PER_GROUP; sequence++) {
+      if (sequence < DISTINCT_ENTRIES) {
+        frames.add(framesOf(sources, sequence));
+      }
       List<Batch> batches = new ArrayList<>();
-      for (String source : sources) {
-        batches.add(batchOf(new BatchId(source, BatchId.RAW, sequence)));
+      for (byte[] frame : frames.get(sequence % DISTINCT_ENTRIES)) {
+        Batch batch = Batch.parse(frame);
+        batches.add(batch.listId() == LIST.id() ? batch.withList(LIST) : batch);
       }
       List<byte[]> items = BatchItems.of(batches, LISTS, REGIONS, new ArrayList<>());
       GroupEntry entry =
@@ -146,24 +155,31 @@ public final class SampleWindow {
     return WindowPart.fromBytes(part.toBytes());
   }
 
-  private Batch batchOf(BatchId id) {
+  private List<byte[]> framesOf(List<String> sources, int sequence) {
+    return sources.stream()
+        .map(source -> frameOf(new BatchId(source, BatchId.RAW, sequence)))
+        .toList();
+  }
+
+  /** As in real traffic, batches differ in size, and most of a batch's events are of one region. */
+  private byte[] frameOf(BatchId id) {
     long timeMs = LAYOUT.startOf(WINDOW) + random.nextLong(-200, LAYOUT.windowMs() + 200);
-    for (int left = 1 + random.nextInt(80); left > 0; left--) {
+    int size = 1 + random.nextInt(1 << random.nextInt(4, 11));
+    int home = random.nextInt(1 << random.nextInt(5));
+    int roaming = 1 + random.nextInt(40);
+    for (int left = size; left > 0; left--) {
       long rank = random.nextLong() >>> random.nextInt(36, Long.SIZE);
       byte[] name = merchantOf(rank).getBytes(UTF_8);
-      String region = REGIONS.get(random.nextInt(1 << random.nextInt(5)));
+      String region =
+          REGIONS.get(random.nextInt(roaming) == 0 ? random.nextInt(REGIONS.size()) : home);
       long latencyUs = random.nextLong(1L << random.nextInt(10, 24));
-      timeMs += random.nextInt(1 << random.nextInt(8));
+      timeMs += random.nextInt(1 + 1000 / size) + (random.nextInt(64) == 0 ? 1 : 0);
       builder.add(timeMs, name, 0, name.length, region, latencyUs, random.nextInt(200) == 0);
     }
-    int kind = random.nextInt(4);
-    NameList list = kind == 0 ? NameList.NONE : LIST;
-    byte[] bytes =
-        kind == 1
-            ? builder.toColumns(id, id.sequence(), timeMs, timeMs)
-            : builder.toCoded(id, id.sequence(), timeMs, timeMs, list, list.progress());
+    NameList list = random.nextInt(3) == 0 ? NameList.NONE : LIST;
+    byte[] bytes = builder.toCoded(id, id.sequence(), timeMs, timeMs, list, list.progress());
     builder.clear();
-    return Batch.parse(bytes).withList(list);
+    return bytes;
   }
 
   private static String merchantOf(long rank) {
