@@ -6,6 +6,7 @@ import dev.magpie.cli.options.NodeConfigOption;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.runtime.Threads;
 import dev.magpie.server.engine.net.KnownAddresses;
+import dev.magpie.server.node.JitPacer;
 import dev.magpie.server.node.Node;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
@@ -29,6 +30,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     KnownAddresses.shortenCache();
     KnownAddresses.install();
+    JitPacer.start();
     NodeConfig settings = configuration.read();
     LogEncoder.speakFor(settings.id());
     Node node = Node.start(settings, InstantSource.system());
