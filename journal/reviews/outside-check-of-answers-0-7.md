@@ -14,7 +14,7 @@ Someone who had not written [the change](../decisions/history/doubt-once.md) tri
 | Late events with a receipt are left out until their window's result. | [Fixed for verdicts](../bugs/0.7/answers/verdict-omits-saved-late-events.md), and [open](../bugs/open/late-events-before-their-result.md) for other ranges |
 | An objective on one source was `met` over an outage in which that source began. | It came from clearing answers of other sources' doubt, and went to that work. |
 | A source with 0.2% of the traffic that a result names as behind is `met`. | Left. It is within the 1% that marks nothing. |
-| Other sources' late events widen an objective on one source. | Left. Summaries do not record late events by source. |
+| Other sources' late events widen an objective on one source. | [Fixed](../bugs/0.7/answers/others-late-events-widen-objective.md), unless they share a summary with its own. |
 | A merchant's history has no room for its early events. | Left. They count in an earlier point, and only objectives go by own time. |
 
 ## What held

@@ -39,5 +39,5 @@ A range keeps one set for all its marks, and clears an answer of all or none. A 
 
 ## What it does not do
 
-Late events of other sources still widen an answer's bounds, by their number. An answer without a condition on `source` is as before.
+Late events of other sources [widen an answer's bounds](../../bugs/0.7/answers/others-late-events-widen-objective.md) only if they share a summary with some of its own. An answer without a condition on `source` is as before.
 If a Collector samples all sources, one of which no span survives in a range is cleared, as a whole range without a surviving span always was.

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * Counts the events that may tell of the same request as another one. Any of them may have to be
  * taken out, and every bound must hold then too. It also says who is to {@link Blame} for the
- * doubts that no count bounds. Immutable.
+ * doubts that no count bounds, and for the redated events. Immutable.
  */
 public final class Doubts {
   public static final Doubts NONE = new Doubts();
@@ -59,7 +59,15 @@ public final class Doubts {
     }
 
     public void addSampled(String source, long events) {
-      soFar = soFar.blaming(soFar.sampled.plus(Blame.of(events, List.of(source))), Blame.NONE);
+      soFar =
+          soFar.blaming(
+              soFar.sampled.plus(Blame.of(events, List.of(source))), Blame.NONE, soFar.redated);
+    }
+
+    public void addRedated(String source, long events) {
+      soFar =
+          soFar.blaming(
+              soFar.sampled, Blame.NONE, soFar.redated.plus(Blame.of(events, List.of(source))));
     }
 
     public Doubts summarize() {
@@ -85,6 +93,7 @@ public final class Doubts {
   private final Counts sources;
   private final Blame sampled;
   private final Blame behind;
+  private final Blame redated;
 
   private Doubts() {
     this(
@@ -92,10 +101,12 @@ public final class Doubts {
             .mapToObj(i -> new Counts(i % 3 == 0 ? Integer.MAX_VALUE : NAMED))
             .toList(),
         Blame.NONE,
+        Blame.NONE,
         Blame.NONE);
   }
 
-  private Doubts(List<Counts> all, Blame sampled, Blame behind) {
+  private Doubts(List<Counts> all, Blame sampled, Blame behind, Blame redated) {
+    this.redated = redated;
     this.sampled = sampled;
     this.behind = behind;
     this.all = all;
@@ -113,7 +124,7 @@ public final class Doubts {
   /** A view of those that are of this kind, only to be asked. A query does not count them. */
   public Doubts among(Kind kind) {
     int from = kind == Kind.FAILED ? 3 : 6;
-    return new Doubts(all.subList(from, from + 3), Blame.NONE, Blame.NONE);
+    return new Doubts(all.subList(from, from + 3), Blame.NONE, Blame.NONE, Blame.NONE);
   }
 
   /** The parts must have no event in common. */
@@ -128,7 +139,8 @@ public final class Doubts {
     sum =
         sum.blaming(
             parts.stream().map(Doubts::sampled).reduce(Blame.NONE, Blame::plus),
-            parts.stream().map(Doubts::behind).reduce(Blame.NONE, Blame::plus));
+            parts.stream().map(Doubts::behind).reduce(Blame.NONE, Blame::plus),
+            parts.stream().map(Doubts::redated).reduce(Blame.NONE, Blame::plus));
     return sum.isNothing() ? NONE : sum;
   }
 
@@ -145,16 +157,21 @@ public final class Doubts {
     return behind;
   }
 
-  public Doubts withBehind(Blame other) {
-    return other.equals(behind) ? this : blaming(sampled, other);
+  /** For the events that count in another window than their own. */
+  public Blame redated() {
+    return redated;
   }
 
-  private Doubts blaming(Blame forSampled, Blame forBehind) {
-    return new Doubts(all, forSampled, forBehind);
+  public Doubts withBehind(Blame other) {
+    return other.equals(behind) ? this : blaming(sampled, other, redated);
+  }
+
+  private Doubts blaming(Blame forSampled, Blame forBehind, Blame forRedated) {
+    return new Doubts(all, forSampled, forBehind, forRedated);
   }
 
   private boolean blamesAny() {
-    return sampled.count() > 0 || behind.count() > 0;
+    return sampled.count() > 0 || behind.count() > 0 || redated.count() > 0;
   }
 
   private boolean isNothing() {
@@ -196,6 +213,7 @@ public final class Doubts {
   public long heapBytes() {
     return sampled.heapBytes()
         + behind.heapBytes()
+        + redated.heapBytes()
         + all.stream()
             .flatMap(counts -> counts.byName.keySet().stream())
             .mapToLong(name -> 200 + 2L * name.length())
@@ -219,6 +237,7 @@ public final class Doubts {
     if (blamesAny()) {
       sampled.writeTo(out);
       behind.writeTo(out);
+      redated.writeTo(out);
     }
   }
 
@@ -231,7 +250,7 @@ public final class Doubts {
   }
 
   private Doubts readBlame(WireReader in) {
-    return blaming(Blame.readFrom(in), Blame.readFrom(in));
+    return blaming(Blame.readFrom(in), Blame.readFrom(in), Blame.readFrom(in));
   }
 
   private static Doubts readCounts(WireReader in) {

@@ -266,6 +266,11 @@ public record LateEvents(
     return new TreeMap<>(named.subMap(new Key(from, ""), new Key(to + 1, "")));
   }
 
+  /** For an answer that takes none of its redated events. */
+  public LateEvents onlyOnTime() {
+    return unrecorded(onTime, NO_WINDOW);
+  }
+
   /** Only what it says of other windows than the range's, which begins with this one. */
   public LateEvents withoutOwnWindows(long from) {
     return new LateEvents(

@@ -127,6 +127,28 @@ class HiddenLateScenariosTest {
     assertThat(factsOf(window, "another").uncountedEvents()).isZero();
   }
 
+  /** Also for a source of the same groups, and on both sides of the range's edge. */
+  @Test
+  void itWidensOnlyItsOwnSourcesBoundsBeforeAndAfterItsResult() {
+    long window = saveABacklog();
+    String neighbour =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "shop-" + i)
+            .filter(other -> logsOf(other).equals(logsOf("backlog")))
+            .findFirst()
+            .orElseThrow();
+
+    for (int results = 0; results < 2; results++) {
+      assertThat(factsOf(window, "", "backlog", neighbour).uncountedEvents()).isEqualTo(50);
+      RangeFacts spared = factsOf(window, "", neighbour);
+      assertThat(spared.uncountedEvents()).isZero();
+      assertThat(spared.lacks().isEmpty()).isTrue();
+      nextResult();
+    }
+    assertThat(factsOf(window + 1, "", "backlog").foreignEvents()).isEqualTo(50);
+    assertThat(factsOf(window + 1, "", neighbour).foreignEvents()).isZero();
+  }
+
   @Test
   void itIsInTheBoundsOfAPointOfARangeThatHasNotEnded() {
     long window = saveABacklog();

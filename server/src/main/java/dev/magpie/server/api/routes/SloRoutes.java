@@ -2,6 +2,7 @@ package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.Conditions;
 import dev.magpie.protocol.RangeFacts;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
@@ -21,6 +22,7 @@ import dev.magpie.server.result.publish.SummaryWriter;
 import dev.magpie.summary.view.View;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -128,14 +130,15 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
                 BreakdownReads.inTurn(facts.points(), count)
                     .thenCompose(
                         counts ->
-                            narrowed(facts, counts)
+                            narrowed(facts, counts, view)
                                 .thenApply(
                                     own ->
                                         SloStatus.of(slo, merchant, own, counts, step != null))));
   }
 
   private CompletableFuture<RangeFacts.Stepped> narrowed(
-      RangeFacts.Stepped facts, List<SloStatus.Counts> counts) {
+      RangeFacts.Stepped facts, List<SloStatus.Counts> counts, View view) {
+    Set<String> sources = view.selection().where().getOrDefault(Conditions.SOURCE, Set.of());
     List<Missing> gaps = counts.stream().flatMap(one -> one.missing().stream()).toList();
     Surroundings around = backend.rollups().surroundings();
     List<RangeFacts> all =
@@ -147,7 +150,8 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
                     one,
                     gaps.stream()
                         .filter(run -> run.from() <= one.to() && one.from() <= run.to())
-                        .toList()))
+                        .toList(),
+                    sources))
         .thenApply(
             own -> new RangeFacts.Stepped(own.get(0), facts.step(), own.subList(1, own.size())));
   }

@@ -243,6 +243,7 @@ public final class WindowRecorder {
   private void placeByTime(BatchView batch, GroupEntry entry) {
     boolean recordsLateEvents = entry.format() >= Version.LATE_EVENTS_SINCE;
     long[] timesMs = batch.events.timesMs();
+    long redatedBefore = redated;
     // Neighbours are mostly of one window, which spares a division.
     long own = window;
     long placed = window;
@@ -259,6 +260,9 @@ public final class WindowRecorder {
           late.name(own, batch.merchantOf(i));
         }
       }
+    }
+    if (redated > redatedBefore && entry.format() >= Version.BLAME_SINCE) {
+      doubts.addRedated(batch.logged.head().id().source(), redated - redatedBefore);
     }
   }
 
@@ -355,8 +359,7 @@ public final class WindowRecorder {
   }
 
   public RedatedPart redatedSoFar() {
-    return RedatedPart.of(
-        window, redated, late.summarize(), regions.sampled(), doubts.summarize().sampled());
+    return RedatedPart.of(window, redated, late.summarize(), regions.sampled(), doubts.summarize());
   }
 
   /** Complete only after the seal. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -58,13 +59,16 @@ final class ArchiveWalk {
   /**
    * What the ranges hold of other windows' events, in order. One that is too vague is replaced by
    * its children, as far as those are kept and the reads suffice.
+   *
+   * @param sources if there are any, a range that holds only others' events counts as holding none
    */
   CompletableFuture<List<Redated>> redatedIn(
-      List<? extends FixedRange> ranges, Predicate<Redated> isVague) {
+      List<? extends FixedRange> ranges, Set<String> sources, Predicate<Redated> isVague) {
     List<Redated> found = new ArrayList<>();
     return visitRedated(
             ranges,
-            (range, held) -> {
+            (range, all) -> {
+              Redated held = all.concerning(sources);
               boolean splits = isVague.test(held) && maySplit(range);
               if (!splits) {
                 found.add(held);

@@ -48,6 +48,7 @@ record Lookahead(
   /** Reads a few dozen summaries, however far the others reach, and more only for their drifts. */
   static CompletableFuture<Lookahead> read(
       Run range,
+      Set<String> sources,
       boolean looksBack,
       WindowRuns earlier,
       WindowRuns later,
@@ -58,8 +59,12 @@ record Lookahead(
     List<FixedRange> around = new ArrayList<>(later.parts(hours));
     around.addAll(earlier.parts(hours));
     Predicate<Redated> maySample = part -> part.sampledOf(range, Set.of()) > 0;
-    return walk.redatedIn(around, maySample.or(part -> part.blursEdgeOf(range)))
-        .thenApply(stored -> Stream.concat(stored.stream(), unpublished.stream()).toList())
+    return walk.redatedIn(around, sources, maySample.or(part -> part.blursEdgeOf(range)))
+        .thenApply(
+            stored ->
+                Stream.concat(
+                        stored.stream(), unpublished.stream().map(part -> part.concerning(sources)))
+                    .toList())
         .thenApply(
             parts -> {
               LateEvents all = LateEvents.sum(parts.stream().map(Redated::held).toList());

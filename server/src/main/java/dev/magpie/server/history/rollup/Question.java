@@ -2,6 +2,7 @@ package dev.magpie.server.history.rollup;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.history.rollup.Rollups.Answer;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,6 +11,11 @@ import java.util.concurrent.CompletableFuture;
  */
 interface Question {
   WindowRuns span();
+
+  /** If there are any, the answer takes only their events. */
+  default Set<String> sources() {
+    return Set.of();
+  }
 
   CompletableFuture<Answer> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later);

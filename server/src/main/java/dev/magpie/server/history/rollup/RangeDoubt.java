@@ -86,7 +86,7 @@ final class RangeDoubt {
   CompletableFuture<RangeDoubt> read(
       ArchiveWalk walk, CompletableFuture<Lookahead> later, ObjIntConsumer<RangeSummary> sink) {
     return walk.forEach(grid.parts(), part -> add(part, sink))
-        .thenCompose(done -> walk.redatedIn(blurred, this::blursAnEdge))
+        .thenCompose(done -> walk.redatedIn(blurred, sources, this::blursAnEdge))
         .thenAccept(parts -> parts.forEach(part -> drifts.addAll(part.drifts())))
         .thenCompose(done -> later)
         .thenApply(this::finish);
@@ -94,7 +94,7 @@ final class RangeDoubt {
 
   private void add(RangeSummary part, ObjIntConsumer<RangeSummary> sink) {
     FixedRange stored = grid.parts().get(partsRead++);
-    Redated redated = Redated.of(part, horizon);
+    Redated redated = Redated.of(part, horizon).concerning(sources);
     RangeSummary.extend(gaps, part.gaps());
     if (blursAnEdge(redated)) {
       // The range's own edges matter most, and there may not be reads enough for all.
@@ -110,7 +110,7 @@ final class RangeDoubt {
     while (steps.get(step).run().to() < part.to()) {
       step++;
     }
-    LateEvents held = part.lateEvents();
+    LateEvents held = redated.spares(sources) ? part.lateEvents().onlyOnTime() : part.lateEvents();
     judgeBefore(part.from() - horizon);
     credit(held.late());
     for (int i = step - 1; i >= 0 && held.late().total() > 0; i--) {

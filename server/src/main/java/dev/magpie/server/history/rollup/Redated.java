@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *
  * @param held only what it says of windows outside the range
  * @param drifts the redated events that are not counted by their own window
+ * @param senders the sources of all its redated events
  * @param gaps nothing is known of what counts there
  * @param sampled its sampled spans. Nothing says whether those are the redated ones
  */
@@ -24,6 +25,7 @@ record Redated(
     Run windows,
     LateEvents held,
     List<Drift> drifts,
+    Blame senders,
     List<Gap> gaps,
     long sampled,
     Blame samplers) {
@@ -32,6 +34,7 @@ record Redated(
         new Run(summary.from(), summary.to()),
         summary.redated(),
         summary.lateEvents(),
+        summary.doubts().redated(),
         summary.gaps(),
         summary.sampled(),
         summary.doubts().sampled(),
@@ -41,18 +44,32 @@ record Redated(
   static Redated of(RedatedPart part, long horizon) {
     Run window = new Run(part.window(), part.window());
     return of(
-        window, part.events(), part.late(), List.of(), part.sampled(), part.samplers(), horizon);
+        window,
+        part.events(),
+        part.late(),
+        part.senders(),
+        List.of(),
+        part.sampled(),
+        part.samplers(),
+        horizon);
   }
 
   static Redated unknown(Gap gap) {
     return new Redated(
-        new Run(gap.from(), gap.to()), LateEvents.NONE, List.of(), List.of(gap), 0, Blame.NONE);
+        new Run(gap.from(), gap.to()),
+        LateEvents.NONE,
+        List.of(),
+        Blame.NONE,
+        List.of(gap),
+        0,
+        Blame.NONE);
   }
 
   private static Redated of(
       Run windows,
       long events,
       LateEvents all,
+      Blame senders,
       List<Gap> gaps,
       long sampled,
       Blame samplers,
@@ -69,9 +86,23 @@ record Redated(
                 new Drift(Drift.Kind.UNRECORDED, windows, unrecorded))
             .filter(drift -> drift.events() > 0)
             .toList(),
+        // Format 11 names no sources.
+        senders.count() == events ? senders : Blame.of(events, List.of("")),
         gaps,
         sampled,
         samplers);
+  }
+
+  /** Whether none of its redated events is of these sources. No source stands for all. */
+  boolean spares(Set<String> sources) {
+    return !sources.isEmpty() && senders.clears(sources, senders.count());
+  }
+
+  /** For an answer that takes only the events of these sources. */
+  Redated concerning(Set<String> sources) {
+    return spares(sources)
+        ? new Redated(windows, LateEvents.NONE, List.of(), Blame.NONE, gaps, sampled, samplers)
+        : this;
   }
 
   /**
@@ -105,6 +136,7 @@ record Redated(
 
   long heapBytes() {
     return 300
+        + senders.heapBytes()
         + samplers.heapBytes()
         + held.heapBytes()
         + 120L * drifts.size()

@@ -435,6 +435,7 @@ public final class Rollups {
     WindowRuns earlier = spanOf(first, span.from() - 1);
     return Lookahead.read(
             new Run(span.from(), span.to()),
+            posed.question.sources(),
             posed.looksBack,
             earlier,
             later,

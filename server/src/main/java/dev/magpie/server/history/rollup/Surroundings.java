@@ -17,6 +17,7 @@ import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -92,7 +93,9 @@ public final class Surroundings {
                 walking(
                     walk ->
                         walk.redatedIn(
-                            spans.apply(from, to).parts(Hours.of(context)), any -> false)))
+                            spans.apply(from, to).parts(Hours.of(context)),
+                            Set.of(),
+                            any -> false)))
         .thenApply(
             parts -> {
               List<Gap> gaps = new ArrayList<>();
@@ -106,7 +109,8 @@ public final class Surroundings {
    * Leaves out the foreign events of the windows that a view lacks, since it has not counted them.
    * If their summaries cannot tell, the facts stay as they are.
    */
-  public CompletableFuture<RangeFacts> narrowedToView(RangeFacts facts, List<Missing> gaps) {
+  public CompletableFuture<RangeFacts> narrowedToView(
+      RangeFacts facts, List<Missing> gaps, Set<String> sources) {
     if (facts.foreignEvents() == 0 || gaps.stream().noneMatch(Missing::whole)) {
       return completedFuture(facts);
     }
@@ -119,7 +123,7 @@ public final class Surroundings {
       }
       parts.addAll(span.parts(Hours.of(context)));
     }
-    return walking(walk -> walk.redatedIn(parts, part -> part.blursEdgeOf(range)))
+    return walking(walk -> walk.redatedIn(parts, sources, part -> part.blursEdgeOf(range)))
         .thenApply(all -> all.stream().mapToLong(part -> part.foreignTo(range)).sum())
         .handle((events, failure) -> failure == null ? facts.withForeignAtMost(events) : facts);
   }
