@@ -18,4 +18,4 @@ One new request between nodes, in format 12. While a group has no owner for over
 
 ## Tests
 
-`HiddenLateScenariosTest.aLateEventIsInItsRangesBoundsAsSoonAsItIsSaved` had been expected to fail. The tests after it follow the events through the seal, a takeover and the result, and demand that the bounds stay proved.
+`HiddenLateScenariosTest.aLateEventIsInItsRangesBoundsAsSoonAsItIsSaved` had been expected to fail. The tests after it follow the events through the seal, a takeover and the result, and demand that the bounds stay proved. `LateEventsIT` asks real nodes for the verdict just after the receipt.

@@ -10,6 +10,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SloStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Collections;
@@ -26,6 +27,7 @@ class LateEventsIT {
       rig.cluster.start();
       rig.awaitWhole();
       NodeApi reader = new NodeApi(rig.node(1).url()).patient();
+      Cli.ok("slo", "set", "quick", "--under", "5ms", "--target", "99%", "--url", reader.url());
       long window = rig.now() + 2;
       rig.awaitPublished(window + 3);
       String range = "from=" + window + "&to=" + window;
@@ -35,6 +37,10 @@ class LateEventsIT {
       long timeMs = reader.settings().layout().startOf(window);
       List<Event> backlog = Collections.nCopies(30, new Event(timeMs, "shop", "eu", 7000));
       rig.save(rig.node(1), new BatchId("cut-off", "s", 0), backlog);
+      // Their window mostly has no result yet.
+      SloStatus status = reader.slo("quick", null, range);
+      assertThat(status.verdict()).isEqualTo(SloStatus.UNPROVEN);
+      assertThat(status.badEvents().upper() == 30 || !status.lateHiddenIn().isEmpty()).isTrue();
       rig.awaitPublished(rig.now() + 1);
 
       assertThat(reader.get("/v1/windows/" + window)).isEqualTo(result);
