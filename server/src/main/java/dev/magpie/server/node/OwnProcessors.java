@@ -39,6 +39,11 @@ final class OwnProcessors implements Processors {
 
     /** From the lines of /proc/stat, for a list of processors such as {@code 0-3,8}. */
     static Ticks of(List<String> stat, String allowed) {
+      return of(stat, allowed, false);
+    }
+
+    /** Processes of a low priority make way, so their time may count as idle. */
+    static Ticks of(List<String> stat, String allowed, boolean nicedIsIdle) {
       BitSet own = parse(allowed);
       long used = 0;
       long idle = 0;
@@ -50,7 +55,7 @@ final class OwnProcessors implements Processors {
         if (own.get(Integer.parseInt(name.substring(CPU.length())))) {
           long[] ticks =
               Arrays.stream(line.split(" ", 9), 1, 8).mapToLong(Long::parseLong).toArray();
-          long waiting = ticks[3] + ticks[4];
+          long waiting = ticks[3] + ticks[4] + (nicedIsIdle ? ticks[1] : 0);
           idle += waiting;
           used += Arrays.stream(ticks).sum() - waiting;
         }
@@ -83,6 +88,8 @@ final class OwnProcessors implements Processors {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final List<Thread> computeThreads = new CopyOnWriteArrayList<>();
+  private final List<Long> workThreadIds = new CopyOnWriteArrayList<>();
+  private final RecentLoad recentLoad = new RecentLoad(this::readCounters);
   private final Executor compute;
   private String allowed = readAllowed();
   private Ticks sample = readTicks();
@@ -112,6 +119,28 @@ final class OwnProcessors implements Processors {
   /** The threads that replay and fold. */
   Executor compute() {
     return compute;
+  }
+
+  /** Names threads that batches pass. */
+  void watchWork(List<? extends Executor> threads) {
+    threads.forEach(its -> its.execute(() -> workThreadIds.add(Thread.currentThread().getId())));
+  }
+
+  @Override
+  public synchronized Load load() {
+    return recentLoad.at(System.nanoTime());
+  }
+
+  /** Under a quota there are fewer processors than it may run on, and the others seem idle. */
+  private RecentLoad.Reading readCounters() {
+    int count = Runtime.getRuntime().availableProcessors();
+    long now = System.nanoTime();
+    Ticks ticks = readTicks(true);
+    return new RecentLoad.Reading(
+        now,
+        ticks.equals(Ticks.NONE) ? now : ticks.idle * TICK_NANOS / count,
+        system.getProcessCpuTime() / count,
+        workThreadIds.stream().mapToLong(THREADS::getThreadCpuTime).sum() / count);
   }
 
   @Override
@@ -192,10 +221,15 @@ final class OwnProcessors implements Processors {
     }
   }
 
+  Ticks readTicks() {
+    return readTicks(false);
+  }
+
   /** It runs at every heartbeat, so it leaves out the long lines that count interrupts. */
-  synchronized Ticks readTicks() {
+  private synchronized Ticks readTicks(boolean nicedIsIdle) {
     try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
-      return Ticks.of(stat.lines().takeWhile(line -> line.startsWith(CPU)).toList(), allowed);
+      return Ticks.of(
+          stat.lines().takeWhile(line -> line.startsWith(CPU)).toList(), allowed, nicedIsIdle);
     } catch (IOException | RuntimeException notLinux) {
       return Ticks.NONE;
     }

@@ -32,7 +32,9 @@ class FailoverRulesTest {
   private static final String DETECTOR = "failover/takeover/FailureDetector";
   private static final String STANDBY = "failover/takeover/Standby";
   private static final String CONTROLLER = "failover/takeover/FailoverController";
-  private static final String LATENESS = "failover/placement/Lateness";
+  private static final String BACKLOG = "failover/placement/NodeBacklog";
+  private static final String COMPARISON = "failover/placement/Comparison";
+  private static final String SHEDDING = "failover/placement/Shedding";
   private static final String LIMIT = "failover/placement/LogLimit";
   private static final String OWNED = "failover/takeover/OwnedLogs";
 
@@ -459,29 +461,59 @@ class FailoverRulesTest {
         new Rule(
             "nor while a group's thread hangs",
             "Failover.anOwnerWhoseGroupsHangBriefly",
-            LATENESS,
-            "sinceResult.accept(loop.nowMs() - probedMs);",
+            BACKLOG,
+            "spell.accept(ms);",
             ""),
         new Rule(
             "a late owner gives logs away at once",
             "LateOwner.aLatePublisher",
-            LIMIT,
-            "lateness.isLate(resultIsNew)",
+            SHEDDING,
+            "logs == 0 ||",
+            "true ||"),
+        new Rule(
+            "so does one whose batches wait where only their stamps show it",
+            "LateOwner.aPublisherWhoseBacklog",
+            BACKLOG,
+            "gauges.unreadMs()",
+            "0"),
+        new Rule(
+            "and one that has no room for the next close",
+            "LateOwner.aNearlyFullMachine",
+            SHEDDING,
+            "comparison.isCrowded()",
             "false"),
+        new Rule(
+            "one stall is not crowding",
+            "Failover.anOwnerThatIsOnlySomewhatSlower",
+            COMPARISON,
+            "backlog.hasStalledWithin(Load.OVER_MS)",
+            "false"),
+        new Rule(
+            "it takes back only what it has room for",
+            "LateOwner.aNearlyFullMachine",
+            LIMIT,
+            "comparison.hasRoomFor((fitting + 1.0) / owned.size())",
+            "true"),
         new Rule(
             "a late publisher gives up the results first",
             "LateOwner.aLatePublisher",
-            LIMIT,
-            "inTurn.add(0, Context.RESULTS_LOG)",
-            "inTurn.add(Context.RESULTS_LOG)"),
+            SHEDDING,
+            "!log.equals(Context.RESULTS_LOG)",
+            "log.equals(Context.RESULTS_LOG)"),
         new Rule(
             "a late node follows no log", "LateOwner.ofThreeNodes", STANDBY, "&& mayFollow", ""),
         new Rule(
             "a surge on one node may pass",
             "LateOwner.aBriefSurge",
-            LATENESS,
+            COMPARISON,
             "recentRate > 2 * usualRate",
             "false"),
+        new Rule(
+            "nor do heavy logs count as crowding",
+            "LateOwner.aBriefSurge",
+            COMPARISON,
+            "typical(Report::events) / Math.max(1, latestRate)",
+            "1"),
         new Rule(
             "a node that is late again waits longer",
             "LateOwner.aMachineThatStaysSlow",
@@ -491,14 +523,14 @@ class FailoverRulesTest {
         new Rule(
             "a log that made its last owner late stays",
             "LateOwner.aGroupThatIsTooHeavy",
-            LIMIT,
-            "inTurn.removeAll(inherited);",
+            SHEDDING,
+            "inTurn.removeAll(inheritedMs.keySet());",
             ""),
         new Rule(
             "an heir goes back to what it has carried",
             "LateOwner.anHeirThatTurnsLate",
-            LIMIT,
-            "proven = owned.size();",
+            SHEDDING,
+            "proven = logs;",
             ""),
         new Rule(
             "an heir takes only so many logs",
@@ -509,21 +541,21 @@ class FailoverRulesTest {
         new Rule(
             "the link is part of a batch's wait",
             "LateOwner.aSlowLink",
-            LATENESS,
-            "Heard::linkMs",
-            "one -> 0"),
+            COMPARISON,
+            "heard.isEmpty() ? 0 : linkMs()",
+            "0"),
         new Rule(
-            "late parts are lateness too",
+            "so is the wait for copies",
             "LateOwner.aMachineThatIsSlowOnly",
-            LATENESS,
-            "heldMs >= LATE_PARTS_MS * 3 / 4",
-            "false"),
+            BACKLOG,
+            "gauges.uncopiedMs()",
+            "0"),
         new Rule(
-            "late parts count only beside slow probes",
-            "LateOwner.partsThatAreLate",
-            LATENESS,
-            "heldMs >= LATE_PARTS_MS * 3 / 4",
-            "true"),
+            "but only while the node's own threads are slow",
+            "LateOwner.aPublisherWhoseCopies",
+            BACKLOG,
+            "threadsMs < SHORT_MS ?",
+            "false ?"),
         new Rule(
             "the voters' leader owns no logs",
             "Failover.theFailureOfTheVotersLeader",

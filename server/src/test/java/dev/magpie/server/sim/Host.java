@@ -34,6 +34,9 @@ final class Host {
   /** The threads that run its groups stand still, while it goes on answering. */
   final Spell groupsHang;
 
+  /** Requests that come now stay in its sockets until this ends, while its threads are prompt. */
+  final Spell socketsFull;
+
   final Spell slowLogs;
   final Spell noLogs;
   final Spell noDirectory;
@@ -88,6 +91,8 @@ final class Host {
   long groupBytesPerMs;
   // If positive, reading so many bytes of requests takes those threads' processor for a ms.
   private long readBytesPerMs;
+  // If positive, its network lets only so much of stamped batches through.
+  long socketBytesPerMs;
   long receivedBytes;
   int listsAppended;
   long cpuDelayMs;
@@ -123,6 +128,7 @@ final class Host {
     slowCpu = new Spell(scheduler);
     cold = new Spell(scheduler);
     groupsHang = new Spell(scheduler);
+    socketsFull = new Spell(scheduler);
     slowLogs = new Spell(scheduler);
     noLogs = new Spell(scheduler);
     noDirectory = new Spell(scheduler);
@@ -200,6 +206,14 @@ final class Host {
       long ms = receivedBytes / readBytesPerMs - before / readBytesPerMs;
       groupsHang.lastFor(Math.max(0, groupsHang.leftMs()) + ms);
     }
+  }
+
+  /** How long until so many bytes have come through its sockets. */
+  long passSockets(int bytes) {
+    if (socketBytesPerMs > 0) {
+      socketsFull.lastFor(Math.max(0, socketsFull.leftMs()) + bytes / socketBytesPerMs);
+    }
+    return Math.max(0, socketsFull.leftMs());
   }
 
   /** How long until these entries are worked off. */

@@ -119,21 +119,62 @@ class LateOwnerScenariosTest {
     assertThat(world.logsServedBy(slow)).isBetween(1, before / 2);
   }
 
-  /** Its threads come round promptly, so no probe shows why its parts are late. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPublisherThatIsShortOfRoomGivesLogsUpAfterItsFirstLateClose(boolean shortOfRoom) {
+  /** Its threads come round promptly, and its processors are idle. */
+  @RepeatedTest(1)
+  void aPublisherWhoseBacklogLiesInItsSocketsGivesLogsUpBeforeTheClose() {
+    Simulation world = withClients(18);
+    Host slow = world.ownerOf(Context.RESULTS_LOG);
+    int before = world.logsServedBy(slow);
+    // Two thirds of what its senders bring.
+    slow.socketBytesPerMs = 6;
+    world.scheduler.runFor(WINDOW_MS / 2 - 1000);
+    assertThat(world.logsServedBy(slow)).isBetween(1, before / 2);
+    assertThat(world.ownerOf(Context.RESULTS_LOG)).isNotEqualTo(slow);
+  }
+
+  @Test
+  void aBacklogInTheSocketsOfAllMovesNothing() {
+    Simulation world = withClients(21);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.socketBytesPerMs = 6);
+    world.scheduler.runFor(WINDOW_MS);
+    world.hosts.forEach(host -> host.socketBytesPerMs = 0);
+    world.scheduler.runFor(WINDOW_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  /** While its threads are prompt it waits for disks, as any owner would. */
+  @RepeatedTest(2)
+  void aPublisherWhoseCopiesAreSlowKeepsItsLogs(RepetitionInfo repetition) {
     Simulation world = loaded(18, 5, 16);
     Host slow = world.ownerOf(Context.RESULTS_LOG);
     int before = world.logsServedBy(slow);
     world.hosts.forEach(host -> host.groupBytesPerMs = 0);
-    world.hosts.forEach(host -> requireNonNull(host.core()).groups().setShortOfRoom(shortOfRoom));
     world.scheduler.runFor(WINDOW_MS / 2);
-    slow.logDelayMs = 900;
-    slow.slowLogs.lastFor(500);
-    world.scheduler.runFor(WINDOW_MS / 4);
-    assertThat(world.logsServedBy(slow)).isEqualTo(shortOfRoom ? before / 2 : before);
-    assertThat(world.ownerOf(Context.RESULTS_LOG).equals(slow)).isEqualTo(!shortOfRoom);
+    boolean lasts = repetition.getCurrentRepetition() == 2;
+    slow.logDelayMs = lasts ? 500 : 900;
+    slow.slowLogs.lastFor(lasts ? WINDOW_MS : 500);
+    world.scheduler.runFor(lasts ? WINDOW_MS : WINDOW_MS / 4);
+    assertThat(world.logsServedBy(slow)).isEqualTo(before);
+    assertThat(world.ownerOf(Context.RESULTS_LOG)).isEqualTo(slow);
+  }
+
+  /** No batch waits for long until the close, which would then take over a second. */
+  @RepeatedTest(1)
+  void aNearlyFullMachineGivesLogsUpBeforeTheCloseAndTakesThemBackAtOnce() {
+    Simulation world = withClients(22);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    int before = world.logsServedBy(slow);
+    world.hosts.forEach(host -> host.groupBytesPerMs = host.equals(slow) ? 11 : 40);
+    world.scheduler.runFor(WINDOW_MS / 2 - 1000);
+    assertThat(world.logsServedBy(slow)).isBetween(1, before * 2 / 3);
+
+    long claims = world.metadata.claims();
+    assertOnTime(world, 3);
+    world.scheduler.runFor(WINDOW_MS / 2);
+    assertThat(world.metadata.claims()).as("while it is slow").isEqualTo(claims);
+    slow.groupBytesPerMs = 40;
+    world.await("it has its share again", WINDOW_MS, () -> world.logsServedBy(slow) == before);
   }
 
   /** Any owner would wait for them. */
@@ -502,6 +543,22 @@ class LateOwnerScenariosTest {
   private static Simulation loaded(long seed, Plan plan, StoragePlan storage) {
     Simulation world = new Simulation(new Scheduler(seed, line -> {}), plan, storage);
     load(world);
+    return world;
+  }
+
+  /** Five nodes with four logs each, whose senders stay with their groups' owners. */
+  private static Simulation withClients(long seed) {
+    Simulation world = new Simulation(new Scheduler(seed, line -> {}), planOf(5, 19));
+    Seeds.silenceNodes();
+    world.readers.asksForReplays = false;
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    Fleet fleet = new Fleet(world);
+    for (int sender = 0; sender < 6 * 19; sender++) {
+      String log = Context.groupLog(sender % 19);
+      fleet.addTo(sender % 19, 12).source.follow(() -> world.ownerOf(log));
+    }
+    world.scheduler.runFor(5 * WINDOW_MS / 2 - world.scheduler.timeOfDayMs() % WINDOW_MS);
     return world;
   }
 

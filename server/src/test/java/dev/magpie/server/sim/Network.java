@@ -88,7 +88,9 @@ final class Network {
             .flatMap(other -> Stream.of(link(owner, other).poor, link(other, owner).poor));
     scheduler.check(
         owner.wasBusyWithin(LATE_OFFER_MS)
-            || Stream.concat(Stream.of(owner.paused, owner.slowCpu, owner.groupsHang), ownLinks)
+            || Stream.concat(
+                    Stream.of(owner.paused, owner.slowCpu, owner.groupsHang, owner.socketsFull),
+                    ownLinks)
                 .anyMatch(fault -> fault.wasOnWithin(LATE_OFFER_MS)),
         Promise.NO_NEEDLESS_MOVE,
         () -> owner + " calls itself late");

@@ -7,6 +7,7 @@ import dev.magpie.server.ingest.credit.Claim;
 import dev.magpie.server.ingest.credit.Credit;
 import dev.magpie.server.node.Core;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Does what a node's port does with a frame: it waits for credit, is read, and is saved. */
 final class Port {
@@ -16,6 +17,11 @@ final class Port {
   private Port() {}
 
   static CompletableFuture<Receipt> save(Host host, Core core, Batch batch, long patienceMs) {
+    return save(host, core, batch, patienceMs, credit -> {});
+  }
+
+  static CompletableFuture<Receipt> save(
+      Host host, Core core, Batch batch, long patienceMs, Consumer<Credit> onRead) {
     Batch.Head head =
         new Batch.Head(
             batch.id(),
@@ -28,6 +34,7 @@ final class Port {
         .granted()
         .thenCompose(
             same -> {
+              onRead.accept(credit);
               host.receive(batch.wireBytes());
               credit.cover(Ingest.weightOf(batch, core.context().layout()), batch.size());
               return core.ingest().save(batch);

@@ -9,16 +9,23 @@ import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.ingest.credit.BatchAges;
+import dev.magpie.server.ingest.credit.Credit;
 import dev.magpie.server.ingest.credit.Credits;
+import dev.magpie.server.node.Core;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session of a sender. It sends each batch to any node until it has an answer, so batches
@@ -59,6 +66,8 @@ final class Source {
   private boolean staysWithItsNode;
   private boolean waitsWhileHeld;
   private Host node;
+  private @Nullable Supplier<Host> owner;
+  private final Map<Core, BatchAges.Sender> links = new HashMap<>();
   private long strandedUntilMs;
   private long nextDelayMs;
   private long dropsUntilMs;
@@ -168,6 +177,12 @@ final class Source {
     waitsWhileHeld = true;
   }
 
+  /** As a client does, it goes where its group is, waits there, and stamps its batches. */
+  void follow(Supplier<Host> groupsOwner) {
+    owner = groupsOwner;
+    waitsWhileHeld = true;
+  }
+
   /** From now on its batches have watermarks that are this far behind its clock. */
   void sendWatermarks(long lagMs) {
     watermark = () -> clockMs() - lagMs;
@@ -267,18 +282,36 @@ final class Source {
     boolean wasSaved = batch.isSaved();
     boolean someWasSaved = Arrays.stream(batch.windows()).anyMatch(w -> w != Model.UNSAVED);
     boolean isNew = unanswered.getOrDefault(sequence, -1L) == scheduler.nowMs();
-    Host asked = staysWithItsNode && isNew ? node : scheduler.pick(hosts);
+    Host asked =
+        owner != null ? owner.get() : staysWithItsNode && isNew ? node : scheduler.pick(hosts);
     Runnable onReceipt = unanswered.containsKey(sequence) ? onTry.apply(asked) : () -> {};
-    calls.ask(
-        asked,
-        core ->
-            Port.save(asked, core, bytes, waitsWhileHeld ? Credits.NO_DEADLINE : Port.PATIENCE_MS),
-        receipt -> {
-          node = asked;
-          onReceipt.run();
-          received(batch, receipt, wasSaved);
-        },
-        refusal -> refused(batch, refusal, someWasSaved));
+    long patienceMs = waitsWhileHeld ? Credits.NO_DEADLINE : Port.PATIENCE_MS;
+    long stampMs = unanswered.getOrDefault(sequence, scheduler.nowMs());
+    Runnable ask =
+        () ->
+            calls.ask(
+                asked,
+                core ->
+                    Port.save(
+                        asked, core, bytes, patienceMs, credit -> noteAge(core, credit, stampMs)),
+                receipt -> {
+                  node = asked;
+                  onReceipt.run();
+                  received(batch, receipt, wasSaved);
+                },
+                refusal -> refused(batch, refusal, someWasSaved));
+    if (owner == null) {
+      ask.run();
+    } else {
+      scheduler.after(asked.passSockets(bytes.wireBytes()), ask);
+    }
+  }
+
+  private void noteAge(Core core, Credit credit, long stampMs) {
+    if (owner != null) {
+      BatchAges.Sender link = links.computeIfAbsent(core, first -> new BatchAges.Sender());
+      credit.noteAge(link, stampMs, scheduler.nowMs());
+    }
   }
 
   /**

@@ -7,6 +7,39 @@ public interface Processors {
   /** The share in use from which they count as full. */
   double FULL = 0.95;
 
+  /**
+   * Shares of them, from 0 to 1.
+   *
+   * @param own what this node has used
+   * @param work the part of that which its threads for batches have
+   * @param taken what other processes or a hypervisor have
+   */
+  record Load(double own, double work, double taken) {
+    public static final Load NONE = new Load(0, 0, 0);
+
+    /** Much longer than a window's close, and short enough to act within the window. */
+    public static final long OVER_MS = 2500;
+
+    /** With storage and the collector, batches need up to so many times what their threads do. */
+    private static final double OWN_FOR_WORK = 2.5;
+
+    double busy() {
+      return own + taken;
+    }
+
+    /**
+     * What would be busy with this share of the batches. Compiling and reading do not count, since
+     * they pass or can wait. Nor do neighbours, where there is hardly any work to hold up.
+     */
+    double lasting(double share) {
+      double needed = share * Math.min(own, OWN_FOR_WORK * work);
+      return needed + Math.min(taken, 10 * needed);
+    }
+  }
+
+  /** Over the last {@link Load#OVER_MS}. To be called often. */
+  Load load();
+
   /** Whether they have just had next to no idle time, so that any thread may have to wait. */
   boolean areFull();
 

@@ -445,7 +445,7 @@ public final class OwnerTerm {
     dueMs = ended.dueMs;
   }
 
-  long appendDelayMs() {
+  public long appendDelayMs() {
     return appendDelayMs;
   }
 

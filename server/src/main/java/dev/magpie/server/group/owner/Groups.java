@@ -45,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -86,8 +85,6 @@ public final class Groups {
   private final AtomicLong allUnansweredBytes = new AtomicLong();
   private volatile boolean shortOfRoom;
   private volatile Supplier<List<View>> views = List::of;
-
-  private volatile BiConsumer<Integer, Long> partAction = (group, window) -> {};
 
   /**
    * @param published gives the latest window that this node knows to have a result
@@ -257,14 +254,6 @@ public final class Groups {
     term.ifAbandoned(() -> loop.execute(() -> leaveToNewOwner(group, owner, term)));
   }
 
-  /**
-   * Names what to do, on any thread, when a group has been asked for its part of a window, and
-   * answers.
-   */
-  public void onPart(BiConsumer<Integer, Long> action) {
-    partAction = action;
-  }
-
   /** Names the views that owners record as they go. Call it before the first one starts. */
   public void recordViews(Supplier<List<View>> wanted) {
     views = wanted;
@@ -314,10 +303,6 @@ public final class Groups {
   public void setShortOfRoom(boolean isShort) {
     shortOfRoom = isShort;
     forEachOwner(owner -> owner.setShortOfRoom(isShort));
-  }
-
-  public boolean isShortOfRoom() {
-    return shortOfRoom;
   }
 
   private void forEachOwner(Consumer<GroupOwner> action) {
@@ -418,10 +403,7 @@ public final class Groups {
       return CompletableFuture.failedFuture(
           Refusal.unavailable("window " + window + " is published"));
     }
-    CompletableFuture<WindowPart> part = ask(group, owner -> owner.partOf(window, onDraft));
-    // It fails if a standby has been quicker.
-    part.whenComplete((made, failure) -> partAction.accept(group, window));
-    return part;
+    return ask(group, owner -> owner.partOf(window, onDraft));
   }
 
   /** Whether any group that this node serves has yet to make its part of the window. */

@@ -78,6 +78,11 @@ public final class Credit {
     credits.cover(this, Backlog.weightOf(heapBytes, eventCount), eventCount);
   }
 
+  /** Its batch has been read, and has this stamp. See {@link BatchAges}. */
+  public void noteAge(BatchAges.Sender sender, long stampMs, long nowMs) {
+    credits.ages().note(sender, queue.group, stampMs, nowMs);
+  }
+
   public GroupLoad group() {
     return queue;
   }

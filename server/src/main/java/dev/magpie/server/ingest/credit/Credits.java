@@ -94,6 +94,7 @@ public final class Credits {
 
   // The queues whose next request waits only for the node's memory.
   private final Set<GroupQueue> shortOfMemory = new LinkedHashSet<>();
+  private final BatchAges ages = new BatchAges();
   private final FairShare buffered = new FairShare(7, 7);
   private long heldBytes;
   private long nextOrder;
@@ -214,6 +215,10 @@ public final class Credits {
   /** What the granted requests hold. */
   public synchronized long heldBytes() {
     return heldBytes;
+  }
+
+  public BatchAges ages() {
+    return ages;
   }
 
   /** How long ago some batch had last been waiting here for long, for credit or a silent group. */

@@ -1,0 +1,48 @@
+package dev.magpie.server.node;
+
+import dev.magpie.server.failover.placement.Processors.Load;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Supplier;
+
+/** Works out the {@link Load} of the last seconds from the operating system's counters. */
+final class RecentLoad {
+  /**
+   * The time that each has had so far, in nanoseconds for each processor.
+   *
+   * @param own the whole process
+   * @param work its threads that batches pass
+   */
+  record Reading(long at, long idle, long own, long work) {}
+
+  private static final long STEP_NANOS = 250_000_000;
+
+  private final Supplier<Reading> counters;
+  private final Deque<Reading> readings = new ArrayDeque<>();
+  private Load load = Load.NONE;
+
+  RecentLoad(Supplier<Reading> counters) {
+    this.counters = counters;
+  }
+
+  Load at(long nowNanos) {
+    if (readings.isEmpty() || nowNanos - readings.getLast().at >= STEP_NANOS) {
+      Reading now = counters.get();
+      readings.addLast(now);
+      Reading first = null;
+      while (now.at - readings.getFirst().at >= Load.OVER_MS * 1_000_000) {
+        first = readings.removeFirst();
+      }
+      load = first == null ? load : between(first, now);
+    }
+    return load;
+  }
+
+  /** What is neither idle nor its own was taken, be it by another process or by a hypervisor. */
+  private static Load between(Reading first, Reading last) {
+    double all = (double) (last.at - first.at);
+    double own = (last.own - first.own) / all;
+    double taken = Math.max(0, 1 - (last.idle - first.idle) / all - own);
+    return new Load(own, (last.work - first.work) / all, taken);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.magpie.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.magpie.server.failover.placement.Processors.Load;
+import dev.magpie.server.node.RecentLoad.Reading;
+import org.junit.jupiter.api.Test;
+
+class RecentLoadTest {
+  private Reading counters = new Reading(0, 0, 0, 0);
+  private final RecentLoad recent = new RecentLoad(() -> counters);
+
+  @Test
+  void timeThatIsNeitherIdleNorItsOwnWasTakenAndIsSoonForgotten() {
+    run(10_000, 70, 30, 10);
+    Load hogged = run(Load.OVER_MS + 500, 20, 30, 10);
+    assertThat(hogged.taken()).isCloseTo(0.5, within(0.001));
+    assertThat(hogged.own()).isCloseTo(0.3, within(0.001));
+    assertThat(hogged.work()).isCloseTo(0.1, within(0.001));
+    assertThat(run(Load.OVER_MS + 500, 70, 30, 10).taken()).isCloseTo(0, within(0.001));
+  }
+
+  @Test
+  void processorsBeyondItsQuotaSeemIdleButGiveNoRoom() {
+    assertThat(run(5000, 700, 90, 40)).isEqualTo(new Load(0.9, 0.4, 0));
+  }
+
+  /** The shares are in percent. */
+  private Load run(long ms, long idle, long own, long work) {
+    Load load = Load.NONE;
+    long percentOfATick = 1_000_000;
+    for (long passed = 0; passed < ms; passed += 100) {
+      counters =
+          new Reading(
+              counters.at() + 100 * percentOfATick,
+              counters.idle() + idle * percentOfATick,
+              counters.own() + own * percentOfATick,
+              counters.work() + work * percentOfATick);
+      load = recent.at(counters.at());
+    }
+    return load;
+  }
+}
