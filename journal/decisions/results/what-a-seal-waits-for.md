@@ -39,6 +39,8 @@ The variants took turns window by window, in two runs of three minutes with diff
 
 On one core the folds then come last, so the result gains less than the seal, and its gain is within the noise. A machine with four cores folds beside its burst.
 
+The first version kept back every receipt of a close. A sender that may have only so much unanswered would then have held its own window up, for as long as the silence. We saw that by reading, and the table is of that version. Now only the receipt of a batch whose watermark has passed the end waits, and only while nothing else of its connection is unanswered.
+
 The cost is that a client with a spare link asks for its group's owner after 400 ms of silence, and not after 250. Without one it asks after 400 as before, since it no longer adds the announced silence to its own allowance for a crowded node. Clients of 0.6.0, Python and Node wait 150 ms longer than before.
 
 **A batch that spans the end takes the quick path,** unless some of it is redated. The test that compares a part byte by byte with one that is made event by event passes unchanged.
@@ -77,4 +79,5 @@ These were not built:
 2. **The result waits for the slowest machine,** which was 1.6 times as slow as the median at a fixed piece of work, and as late: 618 ms against 385.
 3. **Silence is the clients' only sign of a fault.** If a standing question on the spare link told them of a new owner, receipts could wait for the result on every machine.
 4. **The last second is still the fullest.** A node's standbys follow their logs then, which took 50 ms of each core in it.
-5. **From the last part to the result** there are two appends in a row, the summary's and the result's, and 12 ms of folding and ranking on one thread. That took 30 ms here in the one window that we traced.
+5. **Credit caps a group on a crowded node.** A one-core node gives a group 4 MB, or 170,000 events, and a batch holds it for a flush of 100 ms and a sync. With two groups a node and 1.25 M events a second for each, results came 2 to 6 s late while the nodes were 62 to 82% busy, in 0.6.0 too. We infer the cause from those figures, and did not trace it. On the forty machines a group has half that rate, and 10 MB.
+6. **From the last part to the result** there are two appends in a row, the summary's and the result's, and 12 ms of folding and ranking on one thread. That took 30 ms here in the one window that we traced.

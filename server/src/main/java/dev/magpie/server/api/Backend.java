@@ -195,8 +195,10 @@ public interface Backend {
   CompletableFuture<Replay> replay(
       int group, long from, long to, EventFilter filter, boolean described, LongConsumer room);
 
-  /** Whether a window has just ended, and its result still waits for this node. */
-  boolean isClosing();
+  /**
+   * Whether a window has just ended, no later than this time, and its result waits for this node.
+   */
+  boolean isClosingBefore(long timeMs);
 
   /** Where a replay gets its memory. */
   Loans loans();

@@ -348,8 +348,8 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public boolean isClosing() {
-    return parts().core().isClosing();
+  public boolean isClosingBefore(long timeMs) {
+    return parts().core().isClosingBefore(timeMs);
   }
 
   @Override

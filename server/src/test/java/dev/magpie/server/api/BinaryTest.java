@@ -180,7 +180,7 @@ class BinaryTest extends ServedApi {
     assertThat(((Reply.Saved) read(older)).quietMs()).isZero();
   }
 
-  static byte[] codedBatch(long sequence) {
+  private static byte[] codedBatch(long sequence) {
     BatchBuilder builder = new BatchBuilder();
     builder.add(sequence, new byte[] {'m'}, 0, 1, "r", 1, false);
     BatchId id = new BatchId("a", BatchId.RAW, sequence);

@@ -2,7 +2,11 @@ package dev.magpie.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.ListProgress;
+import dev.magpie.protocol.NameList;
 import dev.magpie.protocol.Reply;
 import dev.magpie.server.api.port.Intervals;
 import dev.magpie.server.contracts.runtime.Futures;
@@ -16,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a node sends while its groups seal a window. */
 class ClosingReceiptsTest extends ServedApi {
+  private static final long END_MS = 10_000;
+
   private final EventLoops oneThread = EventLoops.unpaced("port", 1);
   private final AtomicInteger looks = new AtomicInteger();
   private long sequence;
@@ -37,7 +43,7 @@ class ClosingReceiptsTest extends ServedApi {
     becomeShortOfRoom();
     Socket socket = open();
     assertThat(save(socket).quietMs()).isGreaterThanOrEqualTo(150);
-    backend.closing = () -> true;
+    backend.closingBefore = timeMs -> timeMs >= END_MS;
 
     long sentNanos = System.nanoTime();
     assertThat(save(socket).sequence()).isEqualTo(1);
@@ -50,7 +56,7 @@ class ClosingReceiptsTest extends ServedApi {
     becomeShortOfRoom();
     Socket socket = open();
     save(socket);
-    backend.closing = () -> looks.incrementAndGet() == 1;
+    backend.closingBefore = timeMs -> looks.incrementAndGet() == 1;
 
     assertThat(save(socket).sequence()).isEqualTo(1);
 
@@ -59,7 +65,7 @@ class ClosingReceiptsTest extends ServedApi {
 
   @Test
   void noReceiptWaitsAtANodeWithRoomOrForASenderThatWasNotToldOfTheSilence() throws Exception {
-    backend.closing = () -> looks.incrementAndGet() > 0;
+    backend.closingBefore = timeMs -> looks.incrementAndGet() > 0;
     Socket socket = open();
     save(socket);
     save(socket);
@@ -67,6 +73,19 @@ class ClosingReceiptsTest extends ServedApi {
     save(open());
 
     assertThat(looks).hasValue(0);
+  }
+
+  /** Its window waits for its next batch, which it may send only after this receipt. */
+  @Test
+  void noReceiptWaitsForABatchWhoseWatermarkIsShortOfTheEnd() throws Exception {
+    becomeShortOfRoom();
+    Socket socket = open();
+    save(socket);
+    backend.closingBefore = timeMs -> looks.incrementAndGet() > 0 && timeMs >= END_MS;
+
+    save(socket, END_MS - 1);
+
+    assertThat(looks).hasValue(1);
   }
 
   private void becomeShortOfRoom() throws Exception {
@@ -84,9 +103,16 @@ class ClosingReceiptsTest extends ServedApi {
     return socket;
   }
 
-  /** Fails if a notice comes first. */
   private Reply.Saved save(Socket socket) throws IOException {
-    BinaryTest.say(socket, BinaryTest.frame(BinaryTest.codedBatch(sequence++)));
+    return save(socket, END_MS);
+  }
+
+  /** Fails if a notice comes first. */
+  private Reply.Saved save(Socket socket, long watermarkMs) throws IOException {
+    BatchId id = new BatchId("a", BatchId.RAW, sequence++);
+    byte[] batch =
+        new BatchBuilder().toCoded(id, 0, END_MS, watermarkMs, NameList.NONE, ListProgress.NONE);
+    BinaryTest.say(socket, BinaryTest.frame(batch));
     return (Reply.Saved) BinaryTest.readAny(socket);
   }
 }

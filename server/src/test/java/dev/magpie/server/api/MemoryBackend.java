@@ -40,11 +40,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class MemoryBackend implements Backend, RegionRegistry {
   static final long MEMORY_BYTES = 1 << 30;
 
-  volatile BooleanSupplier closing = () -> false;
+  volatile LongPredicate closingBefore = timeMs -> false;
   final Loans loans = new Loans(MEMORY_BYTES);
 
   record Waiter(long window, CompletableFuture<Void> published) {}
@@ -341,8 +341,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public boolean isClosing() {
-    return closing.getAsBoolean();
+  public boolean isClosingBefore(long timeMs) {
+    return closingBefore.test(timeMs);
   }
 
   @Override
