@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Turns a column's numbers into the recorder's own, which are above 0. A listed value is looked at
@@ -14,7 +15,7 @@ import java.util.function.ToIntFunction;
 final class ColumnReader<T> {
   private static final int OWN_PLACES = 64;
   private static final int NO_VALUE = -1;
-  private static final int[] NO_LIST = {0};
+  private static final int[] ALL = IntStream.range(0, Picked.MOST).toArray();
 
   private final ToIntFunction<T> ofListed;
   private final ToIntFunction<T> ofOwn;
@@ -32,6 +33,10 @@ final class ColumnReader<T> {
 
   /** Writes a number for each picked event, from {@code at} on, and 0 if it has no value. */
   void read(Column<T> column, Picked picked, int[] out, int at) {
+    if (column.listed() == 0) {
+      readOwn(column, picked, ALL, picked.count, out, at);
+      return;
+    }
     int[] listed = listedOf(column);
     int[] numbers = column.numbers();
     int[] events = picked.events;
@@ -56,7 +61,7 @@ final class ColumnReader<T> {
         unknown[ownCount++] = unknown[i];
       }
     }
-    readOwn(column, picked, ownCount, out, at);
+    readOwn(column, picked, unknown, ownCount, out, at);
   }
 
   private int ofRank(Column<T> column, int rank, int[] listed) {
@@ -66,25 +71,22 @@ final class ColumnReader<T> {
     return listed[rank];
   }
 
-  private void readOwn(Column<T> column, Picked picked, int count, int[] out, int at) {
+  private void readOwn(Column<T> column, Picked picked, int[] which, int count, int[] out, int at) {
     Arrays.fill(ownNumbers, NO_VALUE);
     own[NO_VALUE & (OWN_PLACES - 1)] = 0;
     int[] numbers = column.numbers();
     for (int i = 0; i < count; i++) {
-      int number = numbers[picked.events[picked.spare[i]]];
+      int number = numbers[picked.events[which[i]]];
       int place = number & (OWN_PLACES - 1);
       if (ownNumbers[place] != number) {
         ownNumbers[place] = number;
         own[place] = number == NO_VALUE ? 0 : ofOwn.applyAsInt(column.values().apply(number));
       }
-      out[at + picked.spare[i]] = own[place];
+      out[at + which[i]] = own[place];
     }
   }
 
   private int[] listedOf(Column<T> column) {
-    if (column.listed() == 0) {
-      return NO_LIST;
-    }
     int[] known = byList.getOrDefault(column.listId(), new int[0]);
     if (known.length < column.listed()) {
       bytes += 96 + (long) Integer.BYTES * (column.listed() - known.length);

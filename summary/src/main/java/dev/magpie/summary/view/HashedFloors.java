@@ -71,7 +71,7 @@ final class HashedFloors {
       left += 1 + (int) isTaken;
     }
     RunningWeight taken = new RunningWeight();
-    taken.events = count - left;
+    taken.events = (long) count - left;
     taken.amountLow = amounts;
     all.add(taken);
     return left;

@@ -20,11 +20,15 @@ final class Tuples {
   private final int[] lastKeys = new int[USUAL_LABELS];
   private final ColumnReader<byte[]> reader = new ColumnReader<>(this::parseListed, this::parse);
 
-  // Each tuple is the value of each named key, its number of labels, and their keys and values in
-  // turn. The first is the empty one. Then come the listed ones, and last those of one read.
-  private int[] store;
-  private int listedEnd;
+  // These have a place for each tuple. The first is the empty one. Then come the listed ones, and
+  // last those of one read.
+  private int[] labelCounts = {0};
+  private final int[][] namedValues;
+  // Each tuple's first label as the key of its value and its name, its second, and so on.
+  private long[][] labels = {};
+  private int listedEnd = 1;
   private int end;
+
   private final int[] ofEvents = new int[Picked.MOST];
   private int count;
 
@@ -33,12 +37,11 @@ final class Tuples {
     this.texts = texts;
     this.keepsAll = keepsAll;
     this.namedKeys = named.stream().mapToInt(texts::numberOf).toArray();
+    this.namedValues = new int[namedKeys.length][1];
     this.fields =
         Stream.of(Selection.REGION, Selection.MERCHANT, Selection.SOURCE)
             .mapToInt(texts::numberOf)
             .toArray();
-    this.listedEnd = namedKeys.length + 1;
-    this.store = new int[listedEnd + 1];
   }
 
   /** The other methods are then about these events. */
@@ -50,28 +53,26 @@ final class Tuples {
 
   /** Writes each event's value of a named key, from {@code at} on. */
   void copyValues(int keyIndex, int[] out, int at) {
+    int[] values = namedValues[keyIndex];
     for (int i = 0; i < count; i++) {
-      out[at + i] = store[ofEvents[i] + keyIndex];
+      out[at + i] = values[ofEvents[i]];
     }
   }
 
   /** The most labels that an event has. */
   int mostLabels() {
     int most = 0;
-    for (int i = 0; i < count; i++) {
-      most = Math.max(most, store[ofEvents[i] + namedKeys.length]);
+    for (int i = 0; i < count && most < labels.length; i++) {
+      most = Math.max(most, labelCounts[ofEvents[i]]);
     }
     return most;
   }
 
-  /** Writes each event's label at this place, as the key of its value and its name. */
-  void copyLabels(int place, long[] keys, int at) {
-    int[] all = store;
+  /** Likewise each event's label at this place, or {@link Turn#NO_KEY}. */
+  void copyLabels(int place, long[] out, int at) {
+    long[] keys = labels[place];
     for (int i = 0; i < count; i++) {
-      int countAt = ofEvents[i] + namedKeys.length;
-      int isThere = (place - all[countAt]) >> 31;
-      int label = (countAt + 1 + 2 * place) & isThere;
-      keys[at + i] = Texts.keyOf(all[label + 1], all[label]) | ~isThere;
+      out[at + i] = keys[ofEvents[i]];
     }
   }
 
@@ -84,15 +85,8 @@ final class Tuples {
   /** See {@link EventColumns#labels} for the bytes. */
   private int parse(byte[] bytes) {
     WireReader in = new WireReader(bytes);
-    int labels = (int) in.readVarint();
-    int tuple = end;
-    int countAt = tuple + namedKeys.length;
-    end = countAt + 1;
-    if (store.length < end + 2 * labels) {
-      store = Arrays.copyOf(store, 3 * (end + 2 * labels) / 2);
-    }
-    Arrays.fill(store, tuple, end, 0);
-    for (int label = 0; label < labels; label++) {
+    int tuple = addEmpty();
+    for (int label = 0, all = (int) in.readVarint(); label < all; label++) {
       int keyFrom = in.skipSized();
       int key = keyAt(label % USUAL_LABELS, bytes, keyFrom, bytes.length - in.remaining());
       int valueFrom = in.skipSized();
@@ -103,15 +97,39 @@ final class Tuples {
               ? texts.numberOf(bytes, valueFrom, bytes.length - in.remaining())
               : Texts.ABSENT;
       if (index >= 0) {
-        store[tuple + index] = value;
+        namedValues[index][tuple] = value;
       }
       if (isKept) {
-        store[countAt]++;
-        store[end++] = key;
-        store[end++] = value;
+        labelsAt(labelCounts[tuple]++)[tuple] = Texts.keyOf(value, key);
       }
     }
     return tuple;
+  }
+
+  private int addEmpty() {
+    if (end == labelCounts.length) {
+      int length = 1 + 3 * end / 2;
+      labelCounts = Arrays.copyOf(labelCounts, length);
+      Arrays.setAll(namedValues, key -> Arrays.copyOf(namedValues[key], length));
+      Arrays.setAll(labels, place -> Arrays.copyOf(labels[place], length));
+    }
+    labelCounts[end] = 0;
+    for (int[] values : namedValues) {
+      values[end] = Texts.ABSENT;
+    }
+    for (long[] keys : labels) {
+      keys[end] = Turn.NO_KEY;
+    }
+    return end++;
+  }
+
+  private long[] labelsAt(int place) {
+    if (place == labels.length) {
+      labels = Arrays.copyOf(labels, place + 1);
+      labels[place] = new long[labelCounts.length];
+      Arrays.fill(labels[place], Turn.NO_KEY);
+    }
+    return labels[place];
   }
 
   private int keyAt(int place, byte[] bytes, int from, int to) {
@@ -129,18 +147,22 @@ final class Tuples {
     return index;
   }
 
-  /** The texts that it needs for later reads. */
+  /** Sets the texts that it needs for later reads. */
   void mark(BitSet used) {
     Stream.of(namedKeys, fields, lastKeys).flatMapToInt(Arrays::stream).forEach(used::set);
-    for (int at = 0; at < listedEnd; ) {
-      int countAt = at + namedKeys.length;
-      for (int next = countAt + 1 + 2 * store[countAt]; at < next; at++) {
-        used.set(at == countAt ? Texts.ABSENT : store[at]);
+    for (int tuple = 0; tuple < listedEnd; tuple++) {
+      for (int[] values : namedValues) {
+        used.set(values[tuple]);
+      }
+      for (int place = 0; place < labelCounts[tuple]; place++) {
+        used.set(Texts.numberIn(labels[place][tuple], 0));
+        used.set(Texts.numberIn(labels[place][tuple], 1));
       }
     }
   }
 
   long heapBytes() {
-    return 256 + reader.heapBytes() + (long) Integer.BYTES * (store.length + ofEvents.length);
+    long tupleBytes = Integer.BYTES * (1L + namedKeys.length) + (long) Long.BYTES * labels.length;
+    return 256 + Integer.BYTES * Picked.MOST + reader.heapBytes() + tupleBytes * labelCounts.length;
   }
 }
