@@ -74,6 +74,11 @@ class ViewSummariesTest {
         .isThrownBy(
             () -> ViewSummaries.merge(List.of(part(2, ShardSet.of(0, 1), View.LABELS), range)))
         .withMessageContaining("twice");
+
+    ViewSummaries late = part(2, ShardSet.of(0), View.LABELS, ENDPOINTS).apartFrom(List.of(range));
+    assertThat(late.lacksWholly(View.LABELS)).isTrue();
+    assertThat(late.lacksWholly(ENDPOINTS)).isFalse();
+    assertThat(part(2, ShardSet.of(1), View.LABELS).apartFrom(List.of(range)).isEmpty()).isFalse();
   }
 
   @Test
