@@ -408,7 +408,7 @@ class FailoverRulesTest {
             "a leader without logs is not first in line",
             "Failover.anIdleLeader",
             "failover/placement/StandbyLines",
-            "earlier.isEmpty() ?",
+            "line.isEmpty() && sparesLeader ?",
             "false ?"),
         new Rule(
             "a standby makes a late part",

@@ -32,6 +32,9 @@ final class StandbyLines {
   /** One node that had to take everything would be slower than two of which one is unready. */
   private static final int LEAST_READY = 2;
 
+  /** A warm heir takes about as long over so many logs as the idle leader takes over one. */
+  private static final int LOGS_LIKE_A_COLD_ONE = 2;
+
   /** Each costs a link for the heartbeats and the copies. */
   private static final int MOST_HEIRS = 12;
 
@@ -84,7 +87,10 @@ final class StandbyLines {
             requireNonNull(view.ownerOf(logs.get(0))), Math.max(MachineRing.PARTNERS, heirs));
     Multiset<String> dealt = HashMultiset.create();
     for (String log : logs) {
-      List<Member> line = lineOf(requireNonNull(view.ownerOf(log)), partners);
+      if (wide) {
+        partners.sort(nextInTurnFirst(dealt));
+      }
+      List<Member> line = lineOf(requireNonNull(view.ownerOf(log)), partners, dealt);
       lines.put(log, line);
       for (List<Member> nodes : List.copyOf(partners)) {
         line.forEach(standby -> moveToEnd(nodes, standby));
@@ -93,24 +99,22 @@ final class StandbyLines {
           dealt.add(line.get(0).machine());
         }
       }
-      if (wide) {
-        partners.sort(leastBurdenedFirst(dealt));
-      }
     }
   }
 
-  /** A log that has just come counts twice, since it brings a backlog and all its clients. */
-  private Comparator<List<Member>> leastBurdenedFirst(Multiset<String> dealt) {
-    ToIntFunction<List<Member>> inherited = nodes -> dealt.count(nodes.get(0).machine());
-    // That an unready machine has few logs does not mean that it has room.
-    ToIntFunction<List<Member>> all =
-        nodes ->
-            inherited.applyAsInt(nodes)
-                + (nodes.stream().allMatch(StandbyLines::isUnready)
-                    ? Collections.max(machineLoads.values())
-                    : loadOf(nodes.get(0).machine()));
-    return Comparator.comparingInt((List<Member> nodes) -> Math.max(mean, all.applyAsInt(nodes)))
-        .thenComparingInt(nodes -> all.applyAsInt(nodes) + inherited.applyAsInt(nodes));
+  /**
+   * Each gets one log before any gets two, however few it has: a log brings a backlog and all its
+   * clients, and its first standby follows it. That an unready machine has few means no room.
+   */
+  private Comparator<List<Member>> nextInTurnFirst(Multiset<String> dealt) {
+    int fullest = Collections.max(machineLoads.values());
+    ToIntFunction<String> logs =
+        name -> dealt.count(name) + (allOn(name, StandbyLines::isUnready) ? fullest : loadOf(name));
+    return Comparator.comparing(
+        nodes -> nodes.get(0).machine(),
+        Comparator.comparingInt((String name) -> Math.max(mean, logs.applyAsInt(name)))
+            .thenComparingInt(dealt::count)
+            .thenComparingInt(logs));
   }
 
   private static <T> void moveToEnd(List<T> list, T item) {
@@ -119,17 +123,23 @@ final class StandbyLines {
     }
   }
 
-  private List<Member> lineOf(Member owner, List<List<Member>> partners) {
+  private List<Member> lineOf(Member owner, List<List<Member>> partners, Multiset<String> dealt) {
     List<Member> left = new ArrayList<>();
     partners.forEach(left::addAll);
     left.remove(owner);
-    boolean sparesUnready = left.stream().filter(node -> !isCold(node)).count() >= LEAST_READY;
+    List<Member> warm = left.stream().filter(node -> !isCold(node)).toList();
+    boolean sparesLeader =
+        !wide || warm.stream().anyMatch(node -> dealt.count(node.machine()) < LOGS_LIKE_A_COLD_ONE);
     List<Member> line = new ArrayList<>();
+    Predicate<Member> spared =
+        node ->
+            warm.size() >= LEAST_READY
+                && (line.isEmpty() && sparesLeader ? isCold(node) : isUnready(node));
     while (line.size() < STANDBYS && !left.isEmpty()) {
       Member next =
           Collections.min(
               left,
-              Comparator.comparingInt(node -> unsuitability(node, owner, line, sparesUnready)));
+              Comparator.comparingInt(node -> unsuitability(node, owner, line, spared.test(node))));
       left.remove(next);
       line.add(next);
     }
@@ -139,7 +149,7 @@ final class StandbyLines {
   /**
    * The candidates of the owner's machine, of the nearest others, and of the nearest in other
    * zones, by machine. With three zones or more, the last two are the same. Further ones stand in
-   * for those that have a limit, or more than the mean already.
+   * for those that are cold, or have more than the mean already.
    */
   private List<List<Member>> partnersOf(Member owner, int reach) {
     String zone = Objects.toString(owner.zone(), "");
@@ -173,9 +183,13 @@ final class StandbyLines {
   }
 
   private boolean hasRoom(String machine) {
-    return (!wide || loadOf(machine) <= mean)
-        && candidatesByMachine.getOrDefault(machine, List.of()).stream()
-            .anyMatch(node -> node.mostLogs() == null);
+    return wide
+        ? loadOf(machine) <= mean && !allOn(machine, this::isCold)
+        : !allOn(machine, node -> node.mostLogs() != null);
+  }
+
+  private boolean allOn(String machine, Predicate<Member> test) {
+    return candidatesByMachine.getOrDefault(machine, List.of()).stream().allMatch(test);
   }
 
   /** The least loaded first. */
@@ -191,7 +205,8 @@ final class StandbyLines {
 
   /**
    * A leader of the voters that is kept free of logs has never run an owner's code, and the others'
-   * claims wait for its processors. So it is not first, but it stays in line.
+   * claims wait for its processors. So it stays in line, but is first only for what would be
+   * another heir's third log.
    */
   private boolean isCold(Member node) {
     return isUnready(node)
@@ -200,11 +215,11 @@ final class StandbyLines {
 
   /** Higher if the node would fail together with the owner or an earlier standby, or is unready. */
   private int unsuitability(
-      Member node, Member owner, List<Member> earlier, boolean sparesUnready) {
+      Member node, Member owner, List<Member> earlier, boolean spared) {
     if (node.machine().equals(owner.machine())) {
       return 4;
     }
-    if (sparesUnready && (earlier.isEmpty() ? isCold(node) : isUnready(node))) {
+    if (spared) {
       return 3;
     }
     if (earlier.stream().anyMatch(other -> other.machine().equals(node.machine()))) {

@@ -80,6 +80,30 @@ class PlacementTest {
   }
 
   @Test
+  void theIdleLeaderInheritsWhatWouldBeTheThirdLogsOfTheOnlyTwoReadyNodes() {
+    join("a", "b", "c", "d", "e");
+    members.computeIfPresent("e", (id, node) -> node.with(Availability.LEADING, null));
+    limit("d", 0);
+    settle();
+
+    assertThat(LOGS.stream().filter(log -> ownerOf(log).equals("a")))
+        .extracting(log -> placement().standbysOf(log).get(0).id())
+        .containsExactlyInAnyOrder("b", "b", "c", "c", "e", "e");
+  }
+
+  /** It would otherwise follow most logs of all its neighbours, just before the close. */
+  @Test
+  void aNodeThatAwaitsItsShareIsFirstInLineForNoMoreLogsThanOthers() {
+    join("a", "b", "c", "d");
+    settle();
+    join("e");
+
+    assertThat(LOGS.stream().filter(log -> ownerOf(log).equals("b")))
+        .extracting(log -> placement().standbysOf(log).get(0).id())
+        .containsOnlyOnce("e");
+  }
+
+  @Test
   void standbysAreSpreadWhicheverLogsANodeHas() {
     join("a", "b", "c", "d", "e");
     for (int i = 0; i < LOGS.size(); i++) {
