@@ -809,7 +809,7 @@ class FailoverScenariosTest {
     world.scheduler.runFor(Math.floorMod(ms - world.scheduler.timeOfDayMs(), windowMs));
   }
 
-  private static List<String> logsOf(Simulation world, Host host) {
+  static List<String> logsOf(Simulation world, Host host) {
     return Context.logsOf(world.plan.layout()).stream()
         .filter(log -> world.ownerOf(log).equals(host))
         .toList();

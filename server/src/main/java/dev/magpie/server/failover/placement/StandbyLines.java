@@ -214,8 +214,7 @@ final class StandbyLines {
   }
 
   /** Higher if the node would fail together with the owner or an earlier standby, or is unready. */
-  private int unsuitability(
-      Member node, Member owner, List<Member> earlier, boolean spared) {
+  private int unsuitability(Member node, Member owner, List<Member> earlier, boolean spared) {
     if (node.machine().equals(owner.machine())) {
       return 4;
     }

@@ -2,6 +2,7 @@ package dev.magpie.server.failover.takeover;
 
 import com.google.common.primitives.Longs;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Member;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -118,7 +120,7 @@ final class FailureDetector {
    *
    * @param stalledMs this node's own, as in {@link LogState}
    * @param idle whether it has no logs, and so cannot feel a stall that any owner would have
-   * @param onTrial whether it must learn how its links are, even if it watches no owner
+   * @param onTrial whether it must learn how its links are, even if it has and watches no log
    * @param crowded whether its processors are full. It then counts as delayed and as stalled
    *     already, since the first long wait for a processor would look like a failure
    */
@@ -130,7 +132,7 @@ final class FailureDetector {
     List<Member> silent = owners.stream().distinct().filter(this::isSilent).toList();
     List<Member> panel = silent.isEmpty() ? List.of() : panel();
     Set<Member> witnesses =
-        new LinkedHashSet<>(owners.isEmpty() && !onTrial ? List.of() : witnesses());
+        new LinkedHashSet<>(owners.isEmpty() && idle && !onTrial ? List.of() : witnesses());
     panel.stream().filter(node -> !node.id().equals(context.self())).forEach(witnesses::add);
     Set<Member> watched = new LinkedHashSet<>(owners);
     watched.addAll(witnesses);
@@ -224,13 +226,48 @@ final class FailureDetector {
     return Math.max(ownStall.worstMs, mayPass ? commonStall.worstMs : 0);
   }
 
-  /** The slowest recent reply of any node but this owner, whose own would excuse a bad link. */
+  /**
+   * The slowest reply that is to be expected of this owner. Among a few nodes it is that of any
+   * other, since its own would excuse a bad link. An unready node is no measure for a ready one.
+   */
   private long usualReplyMs(Member owner) {
-    return peers.entrySet().stream()
-        .filter(peer -> !peer.getKey().equals(owner.id()))
-        .mapToLong(peer -> peer.getValue().slowReplies.worstMs)
+    Reply last = peerOf(owner).reply;
+    if (last != null && last.usualDelayMs() != null) {
+      return last.usualDelayMs();
+    }
+    boolean allCount = !isReady(owner.id());
+    return slowestReplies(node -> !node.equals(owner.id()) && (allCount || isReady(node)))
         .max()
         .orElse(0);
+  }
+
+  /**
+   * What this node tells its own standbys to expect: its own delays, or those that are common
+   * around it. If many standbys each guessed, the rashest would take a log from a live owner, and a
+   * result would wait for the most patient. Null among a few nodes.
+   */
+  @Nullable Long usualDelayMs() {
+    if (isAmongFew()) {
+      return null;
+    }
+    long[] others = slowestReplies(this::isReady).toArray();
+    long commonMs = others.length == 0 ? 0 : reachedByMost(others);
+    return Math.min(settings.timeoutMs(), Math.max(ownDelayMs(), commonMs));
+  }
+
+  private LongStream slowestReplies(Predicate<String> ofNode) {
+    return peers.entrySet().stream()
+        .filter(peer -> ofNode.test(peer.getKey()))
+        .mapToLong(peer -> peer.getValue().slowReplies.worstMs);
+  }
+
+  private boolean isReady(String node) {
+    Member member = context.directory().view().members().get(node);
+    return member != null && member.availability() != Availability.UNREADY;
+  }
+
+  private boolean isAmongFew() {
+    return context.directory().view().members().size() <= 2 * PANEL;
   }
 
   /**
@@ -321,8 +358,11 @@ final class FailureDetector {
             ? settings.hurriedTimeoutMs(context.layout().windowMs())
             : settings.timeoutMs();
     long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : timeoutMs;
-    long delayMs = Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
-    return Math.max(leastMs, MARGIN * Math.max(delayMs, usualReplyMs(owner)));
+    return Math.max(leastMs, MARGIN * Math.max(ownDelayMs(), usualReplyMs(owner)));
+  }
+
+  private long ownDelayMs() {
+    return Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
   }
 
   /**
@@ -330,8 +370,7 @@ final class FailureDetector {
    * in most closes, and a standby sees too few of them to learn that.
    */
   private boolean isQuick(Member owner) {
-    return peerOf(owner).slowReplies.worstMs < settings.heartbeatMs()
-        && context.directory().view().members().size() <= 2 * PANEL;
+    return peerOf(owner).slowReplies.worstMs < settings.heartbeatMs() && isAmongFew();
   }
 
   private long crowdedDelayMs() {
@@ -352,14 +391,16 @@ final class FailureDetector {
   /** For the log. */
   String explain(Member owner, String log, long epoch) {
     LogState state = stateOf(owner, log, epoch);
-    return "%s was last heard %d ms ago, and %s"
+    return "%s was last heard %d ms ago, and %s. Recent delays were %d ms here and %d ms there"
         .formatted(
             owner.id(),
             loop.nowMs() - peerOf(owner).heardMs,
             state == null
                 ? "did not run it"
                 : "had stalled for %d ms and held a window for %d ms"
-                    .formatted(state.stalledMs(), state.overdueMs()));
+                    .formatted(state.stalledMs(), state.overdueMs()),
+            ownDelayMs(),
+            usualReplyMs(owner));
   }
 
   boolean hasSession(Member node) {

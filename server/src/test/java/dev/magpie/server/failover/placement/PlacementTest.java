@@ -94,13 +94,13 @@ class PlacementTest {
   /** It would otherwise follow most logs of all its neighbours, just before the close. */
   @Test
   void aNodeThatAwaitsItsShareIsFirstInLineForNoMoreLogsThanOthers() {
-    join("a", "b", "c", "d");
+    join("a", "b", "c", "d", "e");
     settle();
-    join("e");
+    join("f");
 
     assertThat(LOGS.stream().filter(log -> ownerOf(log).equals("b")))
         .extracting(log -> placement().standbysOf(log).get(0).id())
-        .containsOnlyOnce("e");
+        .containsOnlyOnce("f");
   }
 
   @Test

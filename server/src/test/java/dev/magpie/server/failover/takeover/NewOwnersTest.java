@@ -74,6 +74,6 @@ class NewOwnersTest {
 
   private static CompletableFuture<Reply> reply(String log, boolean serving) {
     return completedFuture(
-        new Reply(List.of(new LogState(log, 2, serving, 0, 0, 3, false, null, null))));
+        new Reply(List.of(new LogState(log, 2, serving, 0, 0, 3, false, null, null)), null));
   }
 }

@@ -157,7 +157,7 @@ class StandbyTest {
   }
 
   private static Reply reply(long epoch, DurableMark mark) {
-    return new Reply(List.of(new LogState(LOG, epoch, true, 0, 0, 3, false, null, mark)));
+    return new Reply(List.of(new LogState(LOG, epoch, true, 0, 0, 3, false, null, mark)), null);
   }
 
   /** Gives the same answer whichever method is called. */
