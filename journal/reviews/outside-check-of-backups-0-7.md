@@ -52,3 +52,6 @@ These leads come from reading, and are open:
 It tried nothing new on backup and restore, nor S3 or a power loss.
 
 By its reading, `theCheckFindsDamageAndWrongCounts` has its five old expectations and a sixth, and `ChainTest.windowsThatWereDamagedAtTheBackupsBeginningStayLost` closes its hole. The made-up cluster's tests are stricter than before, but none let events expire after an archive had begun, which hid the new find. One does now.
+
+In one rerun `verify --archive` counted 880 events where the manifests had 1,060, and failed for the gap, as it should. By reading, its total leaves out each window in which any group has a gap.
+The numbers fit that: the gap had 540 events, which is three times the 180 that were left out, as when six of the eight sources are in that group.
