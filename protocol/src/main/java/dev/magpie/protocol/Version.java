@@ -55,7 +55,7 @@ public final class Version {
   /** A restore's plan may name lost windows before its first piece, and a backup carries marks. */
   public static final int RESTORED_PAST_SINCE = 12;
 
-  /** Seals, parts and summaries say which sources were behind, sampled or redated. */
+  /** Seals, parts and summaries say which sources were behind, and which were sampled. */
   public static final int BLAME_SINCE = 12;
 
   /** As many machines stand by for an owner as it has logs. All nodes must form the same lines. */
@@ -63,9 +63,6 @@ public final class Version {
 
   /** A group's owner tells of the late events that no result shows yet. */
   public static final int UNPUBLISHED_LATE_SINCE = 12;
-
-  /** A restore lasts over a second, so a reader need not have the voters rule one out each time. */
-  public static final int RESTORE_NOTICE_SINCE = 12;
 
   /** A stored baseline says which window each change's figures are of. */
   public static final int CHANGE_WINDOWS_SINCE = 12;

@@ -69,8 +69,11 @@ public interface Backend {
    */
   CompletableFuture<Long> lookForRestored(long window);
 
-  /** Completes once this node knows of any restore that has ended, or the voters have not said. */
-  CompletableFuture<Void> lookForRestoredMarks();
+  /**
+   * Completes once this node knows of any restore that has ended, or the voters have not said. It
+   * gives whether that restore is news.
+   */
+  CompletableFuture<Boolean> lookForRestoredMarks();
 
   Restores restores();
 

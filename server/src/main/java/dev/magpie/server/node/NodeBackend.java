@@ -325,7 +325,7 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Void> lookForRestoredMarks() {
+  public CompletableFuture<Boolean> lookForRestoredMarks() {
     return past().lookForMarks();
   }
 

@@ -320,8 +320,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Void> lookForRestoredMarks() {
-    return CompletableFuture.completedFuture(null);
+  public CompletableFuture<Boolean> lookForRestoredMarks() {
+    return CompletableFuture.completedFuture(false);
   }
 
   @Override

@@ -112,22 +112,6 @@ class RestoreScenariosTest {
         .containsExactly(Missing.BEFORE_FIRST, Missing.EXPIRED);
   }
 
-  /** That is what lets a reader go by a vote of a moment ago. */
-  @Test
-  void aRestoreDoesNotEndWithinASecondOfItsBeginning() {
-    // The first try has the log opened.
-    outcomeOf(begin(List.of()));
-    world.scheduler.runFor(1000);
-    assertThat(insist(() -> core().restores().show()).plan()).isNull();
-    long beforeMs = world.scheduler.nowMs();
-
-    CompletableFuture<Restore> ended = begin(List.of()).thenCompose(begun -> addPiece());
-    world.await("it has ended", 10_000, ended::isDone);
-
-    assertThat(ended.join().done()).isTrue();
-    assertThat(world.scheduler.nowMs() - beforeMs).isGreaterThan(1000);
-  }
-
   private Host bystander() {
     return world.hosts.stream()
         .filter(host -> !host.equals(node) && !host.equals(world.ownerOf(Context.RESULTS_LOG)))
@@ -188,13 +172,13 @@ class RestoreScenariosTest {
   }
 
   private void beginRestore(List<Windows> cutShort) {
-    insist(() -> begin(cutShort));
-  }
-
-  private CompletableFuture<Restore> begin(List<Windows> cutShort) {
     world.model.restoresAnOldBackup = true;
     Restore.Run run = new Restore.Run(Restore.Kind.RESULTS, WINDOW, 1, 1);
-    return core().restores().begin(new Restore.Plan("b", 1000, null, List.of(run), cutShort, null));
+    insist(
+        () ->
+            core()
+                .restores()
+                .begin(new Restore.Plan("b", 1000, null, List.of(run), cutShort, null)));
   }
 
   private CompletableFuture<Restore> addPiece() {

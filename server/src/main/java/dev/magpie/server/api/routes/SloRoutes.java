@@ -58,6 +58,8 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
   }
 
   private CompletableFuture<SloStatus> status(Request request, String name) {
+    // Any later window may hold late events of a range, so the latest is confirmed for every one.
+    CompletableFuture<Long> latest = backend.rollups().confirmedLatest();
     return backend
         .views()
         .catalog()
@@ -71,12 +73,13 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
                         .findAny()
                         .orElseThrow(
                             () ->
-                                new Refusal(
-                                    Refusal.NOT_FOUND, null, "no objective has that name"))),
+                                new Refusal(Refusal.NOT_FOUND, null, "no objective has that name")),
+                    latest),
             workers);
   }
 
-  private CompletableFuture<SloStatus> status(Request request, Defined defined) {
+  private CompletableFuture<SloStatus> status(
+      Request request, Defined defined, CompletableFuture<Long> confirmed) {
     Slo.Listed slo = Slo.Listed.of(defined.definition());
     String merchant = request.parameter("merchant");
     if (merchant != null && !defined.definition().merchants().contains(merchant)) {
@@ -86,10 +89,7 @@ record SloRoutes(Backend backend, RangeReads ranges, Executor workers) {
     Step step = request.parameter("step") == null ? null : RangeReads.stepOf(request);
     boolean hasRange = request.parameter("from") != null || request.parameter("to") != null;
     Range asked = hasRange ? new WindowParameters(backend).range(request) : null;
-    // Any later window may hold late events of a range, so the latest is confirmed for every one.
-    return backend
-        .rollups()
-        .confirmedLatest()
+    return confirmed
         .thenCompose(
             latest ->
                 asked == null

@@ -10,7 +10,6 @@ import dev.magpie.protocol.Restore.Plan;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
-import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.result.publish.ResultFeed;
 import dev.magpie.server.result.publish.SideLog;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class RestoreWriter {
   private static final long RETRY_MS = 500;
 
-  /** With slack for clocks that run at different rates. */
-  private static final long LEAST_MS = RestoredPast.NOTICE_MS * 5 / 4;
-
   /** The name of a plan whose pieces were dropped. No digest has it, so no piece is taken. */
   private static final String DROPPED = "dropped-for-room";
 
@@ -50,8 +46,6 @@ final class RestoreWriter {
   private boolean recordKnown;
   // Whether this term wrote the record as it stands, with the log fenced.
   private boolean recordOwned;
-  // By then the record existed, if it does.
-  private long begunByMs;
 
   RestoreWriter(
       Context context,
@@ -100,10 +94,6 @@ final class RestoreWriter {
     long durable = now.done() ? all : openLog().end() - now.base();
     if (durable >= all && !now.done()) {
       readyLog();
-      long leftMs = begunByMs + LEAST_MS - term.loop().nowMs();
-      if (leftMs > 0) {
-        return Futures.after(term.loop(), leftMs).thenCompose(waited -> call(this::progress));
-      }
       return replaceBy(new StoredRestore(now.plan(), now.base(), true));
     }
     return completedFuture(new Restore(context.firstWindow(), now.plan(), durable, now.done()));
@@ -254,18 +244,11 @@ final class RestoreWriter {
             documents.readLatest(StoredRestore.NAME),
             document -> {
               version = document.version();
-              know(document.exists() ? StoredRestore.fromBytes(document.bytes()) : null);
+              stored = document.exists() ? StoredRestore.fromBytes(document.bytes()) : null;
               recordKnown = true;
               recordOwned = false;
             },
             failure -> readRecordSoon());
-  }
-
-  private void know(@Nullable StoredRestore record) {
-    if (stored == null) {
-      begunByMs = term.loop().nowMs();
-    }
-    stored = record;
   }
 
   private CompletableFuture<Void> save(StoredRestore next) {
@@ -279,7 +262,7 @@ final class RestoreWriter {
                 readRecordSoon();
                 throw Refusal.unavailable("the voters did not confirm this step of the restore");
               }
-              know(next);
+              stored = next;
               version++;
               recordOwned = true;
               recordKnown = true;

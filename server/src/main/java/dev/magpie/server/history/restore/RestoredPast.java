@@ -6,7 +6,6 @@ import dev.magpie.protocol.Gone;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LostEntries;
@@ -30,16 +29,9 @@ import java.util.concurrent.CompletableFuture;
  * to the cluster's own first is either restored or lost. Thread-safe.
  */
 public final class RestoredPast {
-  private static final long LOOK_PAUSE_MS = 20;
   private static final long WATCH_PAUSE_MS = 2000;
   private static final long PATIENCE_MS = 2500;
   private static final long MARKS_PATIENCE_MS = 500;
-
-  /**
-   * From format 12 on, every restore lasts longer than this. So if the voters know of none, none
-   * can end within this time of the question.
-   */
-  static final long NOTICE_MS = 1000;
 
   private final Context context;
   private final Documents documents;
@@ -51,8 +43,6 @@ public final class RestoredPast {
 
   // From the start of the watch until the voters first answer.
   private volatile boolean unaware;
-  // When the last vote set out which showed that no restore has begun.
-  private volatile long noneBegunMs = Long.MIN_VALUE / 2;
 
   /** The loop is one for long work. */
   public RestoredPast(Context context, Documents documents, Loop loop, ResultFeed feed) {
@@ -60,7 +50,8 @@ public final class RestoredPast {
     this.documents = documents;
     this.loop = loop;
     this.feed = feed;
-    this.looks = new SharedQuestion<>(loop, LOOK_PAUSE_MS, this::askVoters);
+    // Every read of a range needs a look, so none waits but for the vote that is under way.
+    this.looks = new SharedQuestion<>(loop, 0, this::askVoters);
     this.reads = new Throttle(2, 128, "this node is reading too many restored results", loop);
   }
 
@@ -85,24 +76,15 @@ public final class RestoredPast {
   }
 
   /**
-   * Learns of any restore that has ended, which marks some of the cluster's own windows too.
-   * Without voters none can end, so it does not wait long, and never fails.
+   * Asks the voters for a restore, which marks some of the cluster's own windows too. Without them
+   * none can end, so it does not wait long, and never fails. It gives whether this node has learnt
+   * of one since the call.
    */
-  public CompletableFuture<Void> lookForMarks() {
-    if (restored.isPresent()) {
-      return completedFuture(null);
-    }
-    boolean isRuledOut = loop.nowMs() - noneBegunMs < NOTICE_MS;
-    // The cached record costs no message, and tells of a restore even if this clock stood still.
-    CompletableFuture<?> look =
-        isRuledOut
-            ? documents
-                .readCached(StoredRestore.NAME)
-                .thenCompose(record -> record.exists() ? looks.ask() : completedFuture(true))
-            : looks.ask();
-    return look.isDone()
-        ? completedFuture(null)
-        : Futures.doneOrAfter(look, loop, MARKS_PATIENCE_MS);
+  public CompletableFuture<Boolean> lookForMarks() {
+    return restored.isPresent()
+        ? completedFuture(false)
+        : Futures.doneOrAfter(looks.ask(), loop, MARKS_PATIENCE_MS)
+            .thenApply(done -> restored.isPresent());
   }
 
   /** Keeps up with the voters from now on, so that a restore is served even once they are away. */
@@ -119,18 +101,10 @@ public final class RestoredPast {
   }
 
   private CompletableFuture<Boolean> askVoters() {
-    long askedMs = loop.nowMs();
-    boolean givesNotice = context.format() >= Version.RESTORE_NOTICE_SINCE;
     CompletableFuture<Boolean> answered =
         documents
             .readLatest(StoredRestore.NAME)
-            .thenAccept(
-                record -> {
-                  learn(record);
-                  if (givesNotice && !record.exists()) {
-                    noneBegunMs = askedMs;
-                  }
-                })
+            .thenAccept(this::learn)
             .handle((learnt, failure) -> failure == null);
     loop.schedule(PATIENCE_MS, () -> answered.complete(false));
     return answered;
