@@ -16,6 +16,7 @@ final class RecentLoad {
   record Reading(long at, long idle, long own, long work) {}
 
   private static final long STEP_NANOS = 250_000_000;
+  private static final long MOMENT_NANOS = 750_000_000;
 
   private final Supplier<Reading> counters;
   private final Deque<Reading> readings = new ArrayDeque<>();
@@ -38,11 +39,22 @@ final class RecentLoad {
     return load;
   }
 
-  /** What is neither idle nor its own was taken, be it by another process or by a hypervisor. */
-  private static Load between(Reading first, Reading last) {
+  private Load between(Reading first, Reading last) {
     double all = (double) (last.at - first.at);
-    double own = (last.own - first.own) / all;
-    double taken = Math.max(0, 1 - (last.idle - first.idle) / all - own);
-    return new Load(own, (last.work - first.work) / all, taken);
+    Reading lately =
+        readings.stream()
+            .filter(one -> last.at - one.at >= MOMENT_NANOS)
+            .reduce(first, (earlier, later) -> later);
+    return new Load(
+        (last.own - first.own) / all,
+        (last.work - first.work) / all,
+        takenBetween(first, last),
+        takenBetween(lately, last));
+  }
+
+  /** What is neither idle nor its own was taken, be it by another process or by a hypervisor. */
+  private static double takenBetween(Reading first, Reading last) {
+    long accounted = last.idle - first.idle + last.own - first.own;
+    return Math.max(0, 1 - (double) accounted / (last.at - first.at));
   }
 }

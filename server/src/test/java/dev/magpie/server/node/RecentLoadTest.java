@@ -14,6 +14,9 @@ class RecentLoadTest {
   @Test
   void timeThatIsNeitherIdleNorItsOwnWasTakenAndIsSoonForgotten() {
     run(10_000, 70, 30, 10);
+    Load early = run(1200, 20, 30, 10);
+    assertThat(early.takenNow()).isCloseTo(0.5, within(0.001));
+    assertThat(early.taken()).isLessThan(0.3);
     Load hogged = run(Load.OVER_MS + 500, 20, 30, 10);
     assertThat(hogged.taken()).isCloseTo(0.5, within(0.001));
     assertThat(hogged.own()).isCloseTo(0.3, within(0.001));
@@ -23,7 +26,7 @@ class RecentLoadTest {
 
   @Test
   void processorsBeyondItsQuotaSeemIdleButGiveNoRoom() {
-    assertThat(run(5000, 700, 90, 40)).isEqualTo(new Load(0.9, 0.4, 0));
+    assertThat(run(5000, 700, 90, 40)).isEqualTo(new Load(0.9, 0.4, 0, 0));
   }
 
   /** The shares are in percent. */

@@ -516,7 +516,7 @@ class FailoverRulesTest {
             "it takes back only what it has room for",
             "LateOwner.aNearlyFullMachine",
             LIMIT,
-            "comparison.hasRoomFor((fitting + 1.0) / owned.size())",
+            "comparison.hasRoomFor((fitting + 1 - owned.size()) * workOfALog)",
             "true"),
         new Rule(
             "a late publisher gives up the results first",
@@ -548,7 +548,7 @@ class FailoverRulesTest {
             "a log that made its last owner late stays",
             "LateOwner.aGroupThatIsTooHeavy",
             SHEDDING,
-            "inTurn.removeAll(inheritedMs.keySet());",
+            "inheritedMs.put(log, loop.nowMs());",
             ""),
         new Rule(
             "an heir goes back to what it has carried",

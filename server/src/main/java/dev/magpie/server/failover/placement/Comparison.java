@@ -230,9 +230,13 @@ final class Comparison {
 
   /** Whether the next close will put it behind, and half of the others have the room for theirs. */
   boolean isCrowded() {
-    return lastingLoad() >= CROWDED
+    return lastingLoad() >= crowdedFrom()
         && !backlog.hasStalledWithin(Load.OVER_MS)
         && holdsForHalf(this::isRoomier);
+  }
+
+  private double crowdedFrom() {
+    return Math.max(CROWDED, typical(Report::busyPercent) / 100.0 + ROOMIER);
   }
 
   /** With no more events than others have, since heavy logs would crowd any machine. */
@@ -272,10 +276,24 @@ final class Comparison {
         .toList();
   }
 
-  /** Whether it would be well short of crowded with so many times its work. */
-  boolean hasRoomFor(double growth) {
-    double mostLoad = Math.max(CROWDED, typical(Report::busyPercent) / 100.0 + ROOMIER) - SLACK;
-    return load.busy() + (growth - 1) * load.work() <= mostLoad;
+  /** The share of its batches that its processors have room for, beside what is taken of them. */
+  double fittingShare() {
+    return load.fittingInto(crowdedFrom());
+  }
+
+  /** Whether it would be well short of crowded with so much more {@link #work}. */
+  boolean hasRoomFor(double moreWork) {
+    return load.busy() + moreWork <= crowdedFrom() - SLACK;
+  }
+
+  /** Whether others now take a good part of its processors. */
+  boolean hasNeighbours() {
+    return load.takenNow() >= ROOMIER;
+  }
+
+  /** See {@link Load#work}. */
+  double work() {
+    return load.work();
   }
 
   private static long percent(double share) {

@@ -57,6 +57,8 @@ public final class LogLimit {
   private State state = State.SHARING;
   // It means nothing while the node is SHARING.
   private int most;
+  // The share of its processors that one has needed, when that could last be told.
+  private double workOfALog = 1;
   private int doublings;
   private long cutMs = Long.MIN_VALUE / 2;
   private long judgedMs;
@@ -149,6 +151,9 @@ public final class LogLimit {
   public void tick(boolean ready, boolean steady, boolean resultIsNew, double progress) {
     boolean shares = state == State.SHARING;
     comparison.tick(!shares, shares && ready && shedding.isKeepingUp(), progress >= 1);
+    if (!owned.isEmpty() && shedding.loadIsOfTheseLogs()) {
+      workOfALog = comparison.work() / owned.size();
+    }
     // A node that is very slow may lose its logs within its first stall, and only then shows more.
     if (state == State.AWAY && loop.nowMs() - cutMs < Shedding.HAND_OVER_MS && struggles()) {
       enter(State.RESTING, most);
@@ -186,6 +191,8 @@ public final class LogLimit {
       boolean relapse = loop.nowMs() - cutMs < 2 * pauseMs() + 8 * context.layout().windowMs();
       doublings = relapse ? Math.min(doublings + 1, MAX_DOUBLINGS) : 0;
     }
+    // Unless neighbours are the cause, its work may have become dearer than it has yet measured.
+    workOfALog = comparison.hasNeighbours() ? workOfALog : 1;
     cutMs = loop.nowMs();
     enter(next, state == State.SHARING ? kept : Math.min(most, kept));
   }
@@ -196,12 +203,11 @@ public final class LogLimit {
     }
   }
 
-  /** As many as it has room for, by what its present ones need. Without any, it tries one. */
+  /** As many as it has room for, and one at least, since an old measure may be too high. */
   private int fittingLogs() {
     int fitting = Math.max(1, most);
-    while (!owned.isEmpty()
-        && fitting < placement.share()
-        && comparison.hasRoomFor((fitting + 1.0) / owned.size())) {
+    while (fitting < placement.share()
+        && comparison.hasRoomFor((fitting + 1 - owned.size()) * workOfALog)) {
       fitting++;
     }
     return fitting;

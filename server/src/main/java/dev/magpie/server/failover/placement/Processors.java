@@ -13,9 +13,10 @@ public interface Processors {
    * @param own what this node has used
    * @param work the part of that which its threads for batches have
    * @param taken what other processes or a hypervisor have
+   * @param takenNow the same, in the last second alone
    */
-  record Load(double own, double work, double taken) {
-    public static final Load NONE = new Load(0, 0, 0);
+  record Load(double own, double work, double taken, double takenNow) {
+    public static final Load NONE = new Load(0, 0, 0, 0);
 
     /** Much longer than a window's close, and short enough to act within the window. */
     public static final long OVER_MS = 2500;
@@ -32,8 +33,16 @@ public interface Processors {
      * they pass or can wait. Nor do neighbours, where there is hardly any work to hold up.
      */
     double lasting(double share) {
-      double needed = share * Math.min(own, OWN_FOR_WORK * work);
-      return needed + Math.min(taken, 10 * needed);
+      return share * needed() + Math.min(taken, 10 * share * needed());
+    }
+
+    /** The share of its batches with which no more than so much would now be busy. */
+    double fittingInto(double busy) {
+      return needed() == 0 ? 1 : (busy - takenNow) / needed();
+    }
+
+    private double needed() {
+      return Math.min(own, OWN_FOR_WORK * work);
     }
   }
 

@@ -89,6 +89,11 @@ final class Shedding {
     return state == State.KEEPING_UP || state == State.SETTLING;
   }
 
+  /** Whether it has had as many as now for all the time over which its {@link Load} is measured. */
+  boolean loadIsOfTheseLogs() {
+    return loop.nowMs() - changedMs > MOVE_MS + Load.OVER_MS;
+  }
+
   void noteInherited(String log) {
     inheritedMs.put(log, loop.nowMs());
   }
@@ -140,7 +145,7 @@ final class Shedding {
     }
     // A node that was behind in a close would be so in the next.
     if (found != State.KEEPING_UP || backlogMs > 0) {
-      chooseSurplus(placement, owned);
+      chooseSurplus(placement, owned, toKeep(found));
     }
     if (!surplus.isEmpty()) {
       state = State.HANDING_OVER;
@@ -163,8 +168,7 @@ final class Shedding {
     if (comparison.isBehind()) {
       return State.BEHIND;
     }
-    boolean loadIsOfTheseLogs = loop.nowMs() - changedMs > MOVE_MS + Load.OVER_MS;
-    return logs > 1 && loadIsOfTheseLogs && comparison.isCrowded()
+    return logs > 1 && loadIsOfTheseLogs() && comparison.isCrowded()
         ? State.CROWDED
         : State.KEEPING_UP;
   }
@@ -185,11 +189,17 @@ final class Shedding {
   }
 
   /**
-   * It keeps half of its logs, or two thirds if it is only crowded. An heir first goes back to what
-   * it has carried, or each slow node would make several more.
+   * Half of its logs while it is behind, and otherwise two thirds. An heir first goes back to what
+   * it has carried, or each slow node would make several more. But if others have taken its
+   * processors, it is known how few will fit.
    */
-  private void chooseSurplus(Placement placement, List<String> owned) {
-    int kept = Math.max(backlogMs > 0 ? logs / 2 : logs * 2 / 3, logs > proven ? proven : 0);
+  private int toKeep(State found) {
+    int fitting = Math.max(1, (int) (logs * comparison.fittingShare()));
+    int part = found == State.BEHIND ? logs / 2 : logs * 2 / 3;
+    return fitting < logs / 2 ? fitting : Math.max(part, logs > proven ? proven : 0);
+  }
+
+  private void chooseSurplus(Placement placement, List<String> owned, int kept) {
     List<Member> takers = comparison.takersBeside(backlogMs);
     for (String log : inTurn(owned)) {
       if (logs - surplus.size() > kept) {
