@@ -1,6 +1,6 @@
 # Queries over the saved events
 
-Status: in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index.
+Status: in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index. Later: [scans also give way to saving](readers-give-way.md).
 
 ## The problem
 
