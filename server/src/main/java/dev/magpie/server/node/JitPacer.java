@@ -3,6 +3,7 @@ package dev.magpie.server.node;
 import com.sun.management.OperatingSystemMXBean;
 import dev.magpie.server.contracts.runtime.Threads;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -55,6 +56,10 @@ public final class JitPacer {
   }
 
   private static void run() {
+    List<String> options = ManagementFactory.getRuntimeMXBean().getInputArguments();
+    if (options.contains("-XX:TieredStopAtLevel=1")) {
+      return; // A small node has no optimiser.
+    }
     try {
       VmFlags flags = new VmFlags();
       LongConsumer parkAbove = flags.setterOf("Tier3DelayOn", USUAL_PARK_ABOVE);

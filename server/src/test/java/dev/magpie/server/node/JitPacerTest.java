@@ -46,6 +46,11 @@ class JitPacerTest {
   }
 
   @Test
+  void aSmallNodeIsLeftAlone() throws Exception {
+    assertThat(outputWith(AS_LAUNCHED, "-XX:TieredStopAtLevel=1")).contains("paced: false 5 1000");
+  }
+
+  @Test
   void aJvmThatHidesItsTablesRunsOn() throws Exception {
     assertThat(outputWith()).contains("paced: false 5 1000");
   }
