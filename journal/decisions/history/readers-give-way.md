@@ -41,7 +41,7 @@ Three one-core nodes had only the first compiler, so that they were warm and dea
 
 The host was slower during the first row: without a reader that node was 62% busy, and in the second row 48%. So not all of that difference is ours. "Now" also has [the shorter close](../results/what-a-seal-waits-for.md).
 
-**We first failed to show the harm at all.** With both compilers, and nodes that were 35 to 49% busy, a reader filled its node and only one of ten results took over 0.45 s. It takes a node that is over half busy, or cold.
+**We first failed to show the harm at all.** With both compilers, and nodes that were under half busy, a reader filled its node and only one of ten results took over 0.45 s. It takes a node that is over half busy, or cold.
 At 7.5 M events a second both builds were seconds late without any reader, so that run says nothing.
 
 ## What it costs, and what is left
