@@ -128,11 +128,7 @@ class FollowerTest {
   void aPartIsShownAsADraftWhileItsSealIsWrittenAndGivenOnlyOnceThatIsDurable() {
     save("a");
     GroupState state = stateAfterTakeOver();
-    OwnerTerm term = new OwnerTerm("group-0", 4, new DirectLoop());
-    term.takeOver(log, () -> {});
-    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
-    SealedParts parts =
-        new SealedParts(context, term, new GroupLog(context, 0), state, memory, () -> {});
+    SealedParts parts = partsOf(state);
     List<WindowPart> drafts = new ArrayList<>();
     CompletableFuture<WindowPart> first = parts.partOf(0, drafts::add);
 
@@ -154,11 +150,7 @@ class FollowerTest {
     save("later");
     log.lost = log.entries.size() - 2;
     GroupState state = stateAfterTakeOver();
-    OwnerTerm term = new OwnerTerm("group-0", 4, new DirectLoop());
-    term.takeOver(log, () -> {});
-    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
-    SealedParts parts =
-        new SealedParts(context, term, new GroupLog(context, 0), state, memory, () -> {});
+    SealedParts parts = partsOf(state);
     CompletableFuture<WindowPart> askedEarly = parts.partOf(0);
 
     state
@@ -460,6 +452,13 @@ class FollowerTest {
 
   private SavedBatches takeOver() {
     return stateAfterTakeOver().saved();
+  }
+
+  private SealedParts partsOf(GroupState state) {
+    OwnerTerm term = new OwnerTerm("group-0", 4, new DirectLoop());
+    term.takeOver(log, () -> {});
+    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
+    return new SealedParts(context, term, new GroupLog(context, 0), state, memory, () -> {});
   }
 
   private GroupState stateAfterTakeOver() {
