@@ -6,4 +6,6 @@ An outside test had a view of ten rows 44 s behind beside twelve wide ones, on s
 
 All declared views of a window are one entry of one log. [The decision](../../decisions/history/views-without-gaps.md#keeping-objectives-apart) has the other layouts, none of which was built. The likeliest is to store in the first lane whatever all owners have recorded, and to keep a view that was once wide out of it for an hour.
 
+But that would make objectives wait for a declared view, so it needs a third lane with six more logs. [A quicker recorder](../../decisions/history/views-in-columns.md) has since kept the wait under 12 s beside seven views by merchant, at 600,000 events a second for each two-core node.
+
 `ViewLagScenariosTest.aNarrowViewDoesNotWaitForAnotherDeclaredView` is expected to fail.

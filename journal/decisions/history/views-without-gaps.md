@@ -1,6 +1,6 @@
 # Views without gaps: two lanes, no timer, and tables that bound themselves
 
-Status: in force. A view may be late or wide, but lacks a window only for a fact in a log. Later: [a group that is away holds up no other](late-view-parts.md).
+Status: in force. A view may be late or wide, but lacks a window only for a fact in a log. Later: [a group that is away holds up no other](late-view-parts.md), and [the recorder counts in columns](views-in-columns.md).
 
 ## The problem
 
