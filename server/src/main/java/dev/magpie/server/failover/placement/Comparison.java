@@ -71,7 +71,10 @@ final class Comparison {
   /** A node may fill up to this far from those two, so that it keeps what it takes. */
   private static final double SLACK = 0.1;
 
-  /** A busier node would only be the next to fall behind. */
+  /** Only so long a backlog is worth making another node crowded. */
+  private static final long FAR_BEHIND_MS = 1000;
+
+  /** Even then, a busier node would only be the next to fall behind. */
   private static final double MOST_OF_A_TAKER = 0.85;
 
   /** A rise that all nodes share reaches some of them first, by up to this much. */
@@ -268,9 +271,11 @@ final class Comparison {
 
   /** The nodes that would take a log, and do better with it than one with such a backlog. */
   List<Member> takersBeside(long backlogMs) {
+    long mostBusy = percent(backlogMs < FAR_BEHIND_MS ? CROWDED : MOST_OF_A_TAKER);
     return othersOfWhich(
             one ->
                 one.report.takes
+                    && one.report.busyPercent() < mostBusy
                     && ((backlogMs >= BEHIND_MS && isPrompt(one, backlogMs)) || isRoomier(one)))
         .sorted(Comparator.comparing(node -> heardOf(node).report.busyPercent()))
         .toList();
@@ -311,12 +316,18 @@ final class Comparison {
     return recentRate > typical(Report::events);
   }
 
-  /** To be called after a result. Whether its backlog since the last was hardly above others'. */
-  boolean hasKeptUp() {
-    last = backlog.endSpell();
-    Steps.note(context, "backlog", last.meanMs() + " " + last.longestMs() + " " + this);
-    return heard.isEmpty()
-        || last.meanMs() <= typical(its -> its.last.meanMs()) * 3 / 2 + NodeBacklog.SHORT_MS / 3;
+  /** Whether its backlog since the last result is hardly above what others have in a window. */
+  boolean isKeepingUp() {
+    long mostMs = typical(its -> its.last.meanMs()) * 3 / 2 + NodeBacklog.SHORT_MS / 3;
+    return heard.isEmpty() || backlog.spell().meanMs() <= mostMs;
+  }
+
+  void noteResult() {
+    last = backlog.spell();
+    backlog.beginSpell();
+    if (Steps.areLogged()) {
+      Steps.note(context, "backlog", last.meanMs() + " " + last.longestMs() + " " + this);
+    }
   }
 
   private long typical(ToLongFunction<Report> figure) {

@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How many logs this node takes. {@link Shedding} lowers that at any moment. It rises just after a
- * result, if the node has kept up with others since the last. Belongs to the controller's loop.
+ * How many logs this node takes. {@link Shedding} lowers that at any moment. It rises only while
+ * the node keeps up with others. Belongs to the controller's loop.
  *
  * <pre>
  *   any state -- it gives logs away --&gt; RESTING -- a pause, and room --&gt; RECOVERING --.
@@ -45,6 +45,11 @@ public final class LogLimit {
   /** Of one processor. A neighbour that takes the rest does not delay a node without work. */
   private static final double FAST_ENOUGH = 0.3;
 
+  /** In this part of a window, the load holds neither a close nor the standbys' work before it. */
+  private static final double CALM_FROM = 0.4;
+
+  private static final double CALM_UNTIL = 0.75;
+
   private final Context context;
   private final Loop loop;
   private final Comparison comparison;
@@ -62,6 +67,8 @@ public final class LogLimit {
   private int doublings;
   private long cutMs = Long.MIN_VALUE / 2;
   private long judgedMs;
+  // Whether it has got a fair share of a processor, when it tried after the last result.
+  private boolean isFast;
 
   public LogLimit(
       Context context,
@@ -164,16 +171,41 @@ public final class LogLimit {
     }
     // Results that come in a burst show no room.
     if (resultIsNew && loop.nowMs() - judgedMs >= windowMs / 2) {
-      judgedMs = loop.nowMs();
-      if (comparison.hasKeptUp() && (ready || state == State.AWAY)) {
-        shedding.noteKeptUp();
-        if (state == State.STARTING) {
-          raise(Math.max(1, 2 * most));
-        } else if (!shares && (!isResting() || (steady && loop.nowMs() - cutMs >= pauseMs()))) {
-          loop.after(processors.trySpeed(), this::raiseAtSpeed, unknown -> raiseAtSpeed(1));
-        }
+      endTrial(ready, steady);
+    }
+    boolean isCalm = progress >= CALM_FROM && progress < CALM_UNTIL && shedding.isKeepingUp();
+    if (wasLate() && isFast && isCalm && ready && hasRested(steady) && comparison.isKeepingUp()) {
+      raiseTo(fittingLogs());
+    }
+  }
+
+  private void endTrial(boolean ready, boolean steady) {
+    judgedMs = loop.nowMs();
+    boolean keptUp = comparison.isKeepingUp();
+    comparison.noteResult();
+    if (keptUp && ready) {
+      shedding.noteKeptUp();
+    }
+    if (wasLate() || (state == State.AWAY && keptUp && hasRested(steady))) {
+      loop.after(processors.trySpeed(), this::noteSpeed, unknown -> noteSpeed(1));
+    } else if (state == State.STARTING && keptUp && ready && !awaitsLogs()) {
+      if (most >= placement.share()) {
+        enter(State.SHARING, 0);
+      } else {
+        enter(State.STARTING, Math.min(placement.share(), Math.max(1, 2 * most)));
       }
     }
+  }
+
+  private void noteSpeed(double speed) {
+    isFast = speed >= FAST_ENOUGH && cutMs < judgedMs;
+    if (state == State.AWAY && isFast) {
+      enter(State.SHARING, 0);
+    }
+  }
+
+  private boolean hasRested(boolean steady) {
+    return !isResting() || (steady && loop.nowMs() - cutMs >= pauseMs());
   }
 
   /** Another node has taken a log. A node that is very slow loses one before it has seen that. */
@@ -194,13 +226,8 @@ public final class LogLimit {
     // Unless neighbours are the cause, its work may have become dearer than it has yet measured.
     workOfALog = comparison.hasNeighbours() ? workOfALog : 1;
     cutMs = loop.nowMs();
+    isFast = false;
     enter(next, state == State.SHARING ? kept : Math.min(most, kept));
-  }
-
-  private void raiseAtSpeed(double speed) {
-    if (speed >= FAST_ENOUGH && cutMs < judgedMs) {
-      raise(state == State.AWAY ? Integer.MAX_VALUE : fittingLogs());
-    }
   }
 
   /** As many as it has room for, and one at least, since an old measure may be too high. */
@@ -213,21 +240,19 @@ public final class LogLimit {
     return fitting;
   }
 
-  /** Only what it has carried shows room, so it first takes what the plan has for it. */
-  private void raise(int more) {
-    boolean awaitsLogs =
-        owned.size() < most
-            && logs.stream()
-                .anyMatch(
-                    log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
-    if (awaitsLogs) {
-      return;
-    }
-    if (state == State.AWAY || (wasLate() ? more : most) >= placement.share()) {
+  private void raiseTo(int fitting) {
+    if (fitting >= placement.share()) {
       enter(State.SHARING, 0);
-    } else if (more > most) {
-      enter(wasLate() ? State.RECOVERING : State.STARTING, Math.min(placement.share(), more));
+    } else if (fitting > most) {
+      enter(State.RECOVERING, fitting);
     }
+  }
+
+  /** Only what it has carried shows room, so it first takes what the plan has for it. */
+  private boolean awaitsLogs() {
+    return owned.size() < most
+        && logs.stream()
+            .anyMatch(log -> !owned.contains(log) && isSelf(placement.targetOf(log).orElse(null)));
   }
 
   private void enter(State next, int limit) {

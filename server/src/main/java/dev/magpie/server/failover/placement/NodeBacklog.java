@@ -124,11 +124,12 @@ public final class NodeBacklog {
     return (long) meanMs;
   }
 
-  /** Sums up the time since the last call. */
-  Spell endSpell() {
-    Spell ended = new Spell((long) spell.getAverage(), Math.max(0, spell.getMax()));
+  Spell spell() {
+    return new Spell((long) spell.getAverage(), Math.max(0, spell.getMax()));
+  }
+
+  void beginSpell() {
     spell = new LongSummaryStatistics();
-    return ended;
   }
 
   @Override
