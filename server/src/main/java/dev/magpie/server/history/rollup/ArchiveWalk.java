@@ -93,6 +93,9 @@ final class ArchiveWalk {
   /**
    * Shows what each range holds of other windows' events, and folds nothing. It goes on to the
    * children of a range that is not stored, or for which the visitor returns true.
+   *
+   * <p>Its first few reads do not wait for a result that is due. They are mostly of the newest
+   * windows, which a known answer needs to stay good, and are made once for all readers.
    */
   CompletableFuture<Void> visitRedated(
       List<? extends FixedRange> ranges, BiPredicate<FixedRange, Redated> visitor) {
@@ -113,7 +116,7 @@ final class ArchiveWalk {
     CompletableFuture<Void> done = loan.guard(archive.lookOutFor(unread));
     for (List<FixedRange> batch : Lists.partition(unread, archive.readsAtOnce())) {
       done =
-          done.thenCompose(before -> find(batch))
+          done.thenCompose(before -> find(batch, reads > 0))
               .thenAccept(
                   found -> {
                     for (int i = 0; i < batch.size(); i++) {
@@ -138,17 +141,18 @@ final class ArchiveWalk {
     }
     List<? extends FixedRange> batch =
         blocks.subList(0, Math.min(blocks.size(), archive.readsAtOnce()));
-    return find(batch)
+    return find(batch, true)
         .thenCompose(found -> deliver(batch, found, sink))
         .thenCompose(done -> walk(blocks.subList(batch.size(), blocks.size()), sink));
   }
 
-  private CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> batch) {
+  private CompletableFuture<List<Optional<RangeSummary>>> find(
+      List<? extends FixedRange> batch, boolean inTurn) {
     reads += batch.size();
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
       throw tooSlow();
     }
-    return loan.guard(archive.findInTurn(batch));
+    return loan.guard(inTurn ? archive.findInTurn(batch) : archive.find(batch));
   }
 
   private CompletableFuture<Void> deliver(

@@ -46,6 +46,18 @@ class LateRangesTest {
   }
 
   @Test
+  void aKnownAnswerIsCheckedAgainstNewWindowsWithoutWaitingForATurn() {
+    publish(4);
+    Rollup known = rollup(first, first + 2);
+    int turns = rig.turnsTaken;
+
+    publish(2);
+
+    assertThat(rollup(first, first + 2)).isEqualTo(known);
+    assertThat(rig.turnsTaken).isPositive().isEqualTo(turns);
+  }
+
+  @Test
   void theHistoryStillListsAWindowAfterItsResultHasExpiredAndTheNodeHasRestarted() {
     rig.archive();
     publish(2 * DAY - 1);

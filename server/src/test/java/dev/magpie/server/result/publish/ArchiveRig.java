@@ -68,6 +68,9 @@ public final class ArchiveRig {
 
   public boolean hasRoom = true;
 
+  /** How often readers have had to wait for a turn. */
+  public int turnsTaken;
+
   private final Documents documents = MemoryDocuments.withoutThreads();
   // Until then it is as 0.3, which had no history.
   private boolean hasArchived;
@@ -171,7 +174,10 @@ public final class ArchiveRig {
         context,
         documents,
         loop,
-        Runnable::run,
+        task -> {
+          turnsTaken++;
+          task.run();
+        },
         feed,
         new RestoredPast(context, documents, loop, feed),
         loans);
