@@ -1,6 +1,6 @@
 # A range's doubt is worked out once
 
-Status: in force. `RangeDoubt` makes the facts of a range and of each step, and `RangeFacts` turns counts into bounds.
+Status: in force, and a verdict [also asks the owners](asking-owners-for-late-events.md). `RangeDoubt` makes the facts of a range and of each step, and `RangeFacts` turns counts into bounds.
 
 ## The problem
 

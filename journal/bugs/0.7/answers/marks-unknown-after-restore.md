@@ -1,6 +1,6 @@
 # For two seconds after a restore, ranges lacked its marks
 
-Status: fixed in 0.7. A read of a range asks the voters for a restore first.
+Status: fixed in 0.7. A read of a range asks the voters for a restore. [Most of the cost below has since been won back](../../../decisions/history/reading-speed.md).
 
 A review of 0.6 found it. A node looked for a restore every two seconds, and in between passed the windows that the restore had marked.
 

@@ -14,8 +14,10 @@ A verdict [asks the groups' owners](../../../decisions/history/asking-owners-for
 
 ## Cost
 
-One new request between nodes, in format 12. While a group has no owner for over 2.5 s, verdicts that may include its sources are `unproven`, where they were decided until its first partial result.
+One new request between nodes, in format 12, and [about 7 ms](../../../decisions/history/reading-speed.md) for each verdict on three local nodes. While a group has no owner for over 2.5 s, verdicts that may include its sources are `unproven`, where they were decided until its first partial result.
 
 ## Tests
 
 `HiddenLateScenariosTest.aLateEventIsInItsRangesBoundsAsSoonAsItIsSaved` had been expected to fail. The tests after it follow the events through the seal, a takeover and the result, and demand that the bounds stay proved. `LateEventsIT` asks real nodes for the verdict just after the receipt.
+
+Nine outside scripts on verdicts and findings were run again, and none showed its bug. `record-objective-met-despite-late-failures` twice stopped at its start, since ready nodes named no publisher yet. A copy that waits for one got through. The audit's drill `labels` kept all promises with seed 41, under the stricter judges.
