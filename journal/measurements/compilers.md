@@ -1,6 +1,6 @@
 # No option makes the compilers cheaper for nothing
 
-Status: a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout. Later: [a list of callees](../decisions/operations/not-inlining.md) gains a little.
+Status: a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout. Later: [a list of callees](../decisions/operations/not-inlining.md) gains a little. [Pacing](../decisions/operations/pacing-the-jit.md) gains much more.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Cold starts
 
-Status: in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes.
+Status: in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes. Later: [the JIT is paced](../operations/pacing-the-jit.md), and the warm-up goes on through an election.
 
 After a start, a node's cores were full for 40 s of load. Five 2-core VMs could not take the reference load from cold,
 and the same happened to every node after a power cut of all.

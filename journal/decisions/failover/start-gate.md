@@ -1,6 +1,6 @@
 # A restarted cluster serves its groups before it takes its senders
 
-Status: in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed.
+Status: in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed. Later: [profiling can be put off after all](../operations/pacing-the-jit.md), and [a new trace](restart-of-all-again.md).
 
 ## The problem
 

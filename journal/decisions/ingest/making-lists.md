@@ -1,6 +1,6 @@
 # Making and shipping lists of names
 
-Status: in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes. Later: [a short list needs less gain](../summaries/event-cost.md#floods).
+Status: in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes. Later: [a short list needs less gain](../summaries/event-cost.md#floods). [The first list is rough, and a new owner waits](first-lists.md).
 
 ## The problem
 
