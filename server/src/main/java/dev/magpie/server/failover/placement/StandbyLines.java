@@ -3,10 +3,12 @@ package dev.magpie.server.failover.placement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Crowd;
 import dev.magpie.server.contracts.cluster.MachineRing;
 import dev.magpie.server.contracts.cluster.MachineRing.Machine;
 import dev.magpie.server.contracts.cluster.Member;
@@ -14,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -100,6 +104,36 @@ final class StandbyLines {
         }
       }
     }
+    if (wide && ring.machines().size() > 1 + MachineRing.PARTNERS) {
+      logs.stream()
+          .collect(Collectors.groupingBy(log -> requireNonNull(view.ownerOf(log))))
+          .values()
+          .forEach(this::pairOff);
+    }
+  }
+
+  /**
+   * Where each heir has one of an owner's logs, this decides which, by their names alone. Or a move
+   * nearby would change every first place, and each new first standby would fetch a snapshot.
+   */
+  private void pairOff(List<String> logs) {
+    Map<String, List<Member>> byHeir = new HashMap<>();
+    logs.stream()
+        .map(log -> requireNonNull(lines.get(log)))
+        .filter(line -> !line.isEmpty())
+        .forEach(line -> byHeir.put(line.get(0).id(), line));
+    if (byHeir.size() < logs.size()) {
+      return;
+    }
+    Set<String> unpaired = new HashSet<>(logs);
+    Lists.cartesianProduct(logs, byHeir.keySet().stream().sorted().toList()).stream()
+        .sorted(Comparator.comparingInt(pair -> Crowd.scatter(pair.get(0) + pair.get(1))))
+        .forEachOrdered(
+            pair -> {
+              if (byHeir.containsKey(pair.get(1)) && unpaired.remove(pair.get(0))) {
+                lines.put(pair.get(0), requireNonNull(byHeir.remove(pair.get(1))));
+              }
+            });
   }
 
   /**

@@ -46,6 +46,28 @@ class HeirsTest {
     }
   }
 
+  /** Each costs a snapshot, a greeting to all of the group's clients, and the heir's copy. */
+  @Test
+  void aLateNodeThatGivesThreeLogsAwayChangesFewFirstPlaces() {
+    int changes = 0;
+    for (int late = 0; late < 17; late++) {
+      found(1);
+      Placement before = placement();
+      String id = "n" + late;
+      members.put(id, member(id).with(Availability.UNREADY, 4));
+      for (int gift = 0; gift < 3; gift++) {
+        owners.put(logsOf(id).get(0), new Ownership("n" + (17 + late + 3 * gift), 2));
+      }
+      Placement after = placement();
+      changes +=
+          (int)
+              LOGS.stream()
+                  .filter(log -> !before.nextOwnerOf(log).equals(after.nextOwnerOf(log)))
+                  .count();
+    }
+    assertThat(changes / 17).isLessThanOrEqualTo(30);
+  }
+
   @Test
   void aMachineWatchesAtMostEightOwners() {
     found(1);
