@@ -1,6 +1,6 @@
 # A move costs its senders little, and goes where there is room
 
-Status: in force. Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. [Heirs have a bound again](late-heirs.md).
+Status: in force, but [the probes have gone](knowing-the-backlog.md). Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. [Heirs have a bound again](late-heirs.md).
 
 ## The problem
 

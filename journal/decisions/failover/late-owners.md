@@ -1,6 +1,6 @@
 # Work follows capacity
 
-Status: in force, but [the choice of heirs, four rules against a cascade and the division of credit have changed](cheap-moves.md). A node that finds itself late gives half of its logs away, and earns them back one window at a time.
+Status: overturned. Probes and late parts told a node that it was late, and it earned logs back one window at a time. Later: [it measures its backlog and its load](knowing-the-backlog.md).
 
 ## The problem
 
