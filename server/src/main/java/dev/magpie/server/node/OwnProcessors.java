@@ -25,6 +25,9 @@ final class OwnProcessors implements Processors {
   /** Longer than the slice that a throttled process gets in one piece. */
   private static final long TRIAL_NANOS = 40_000_000;
 
+  /** With less work, a node is not crowded whatever is taken from it. */
+  private static final double WORTH_WATCHING = 0.015;
+
   private static final long TICK_NANOS = 10_000_000;
   private static final long SAMPLE_NANOS = 2_000_000_000;
   private static final long GLANCE_NANOS = 80_000_000;
@@ -89,6 +92,7 @@ final class OwnProcessors implements Processors {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final List<Thread> computeThreads = new CopyOnWriteArrayList<>();
   private final List<Long> workThreadIds = new CopyOnWriteArrayList<>();
+  private final Standstills standstills = new Standstills();
   private final RecentLoad recentLoad = new RecentLoad(this::readCounters);
   private final Executor compute;
   private String allowed = readAllowed();
@@ -128,7 +132,11 @@ final class OwnProcessors implements Processors {
 
   @Override
   public synchronized Load load() {
-    return recentLoad.at(System.nanoTime());
+    Load load = recentLoad.at(System.nanoTime());
+    if (load.work() >= WORTH_WATCHING) {
+      standstills.keepWatching();
+    }
+    return load;
   }
 
   /** Under a quota there are fewer processors than it may run on, and the others seem idle. */
@@ -140,7 +148,8 @@ final class OwnProcessors implements Processors {
         now,
         ticks.equals(Ticks.NONE) ? now : ticks.idle * TICK_NANOS / count,
         system.getProcessCpuTime() / count,
-        workThreadIds.stream().mapToLong(THREADS::getThreadCpuTime).sum() / count);
+        workThreadIds.stream().mapToLong(THREADS::getThreadCpuTime).sum() / count,
+        standstills.nanos());
   }
 
   @Override

@@ -12,11 +12,15 @@ final class RecentLoad {
    *
    * @param own the whole process
    * @param work its threads that batches pass
+   * @param stood see {@link Standstills}
    */
-  record Reading(long at, long idle, long own, long work) {}
+  record Reading(long at, long idle, long own, long work, long stood) {}
 
   private static final long STEP_NANOS = 250_000_000;
   private static final long MOMENT_NANOS = 750_000_000;
+
+  /** The collector or a busy hypervisor stops a process for less, and both count already. */
+  private static final double LEAST_STOOD = 0.25;
 
   private final Supplier<Reading> counters;
   private final Deque<Reading> readings = new ArrayDeque<>();
@@ -52,9 +56,15 @@ final class RecentLoad {
         takenBetween(lately, last));
   }
 
-  /** What is neither idle nor its own was taken, be it by another process or by a hypervisor. */
+  /**
+   * What is neither idle nor its own was taken, be it by another process or by a hypervisor. So was
+   * idle time in which the process was kept from running.
+   */
   private static double takenBetween(Reading first, Reading last) {
-    long accounted = last.idle - first.idle + last.own - first.own;
-    return Math.max(0, 1 - (double) accounted / (last.at - first.at));
+    double all = (double) (last.at - first.at);
+    double own = (last.own - first.own) / all;
+    double idle = Math.min(1 - own, (last.idle - first.idle) / all);
+    double stood = (last.stood - first.stood) / all;
+    return Math.max(0, 1 - own - Math.max(0, idle - (stood < LEAST_STOOD ? 0 : stood)));
   }
 }

@@ -504,7 +504,7 @@ class FailoverRulesTest {
             "and one that has no room for the next close",
             "LateOwner.aNearlyFullMachine",
             SHEDDING,
-            "comparison.isCrowded()",
+            "comparison.isCrowded(3 * logs <= 2 * share)",
             "false"),
         new Rule(
             "one stall is not crowding",
@@ -536,7 +536,7 @@ class FailoverRulesTest {
             "nor do heavy logs count as crowding",
             "LateOwner.aBriefSurge",
             COMPARISON,
-            "typical(Report::events) / Math.max(1, latestRate)",
+            "reports.typical(Report::events) / Math.max(1, latestRate)",
             "1"),
         new Rule(
             "a node that is late again waits longer",
@@ -566,7 +566,7 @@ class FailoverRulesTest {
             "the link is part of a batch's wait",
             "LateOwner.aSlowLink",
             COMPARISON,
-            "heard.isEmpty() ? 0 : linkMs()",
+            "reports.linkMs()",
             "0"),
         new Rule(
             "so is the wait for copies",

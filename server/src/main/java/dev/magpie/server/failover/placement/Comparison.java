@@ -1,58 +1,22 @@
 package dev.magpie.server.failover.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.magpie.server.Context;
 import dev.magpie.server.Steps;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
-import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.failover.placement.NodeBacklog.Spell;
 import dev.magpie.server.failover.placement.Processors.Load;
+import dev.magpie.server.failover.placement.Reports.Heard;
+import dev.magpie.server.failover.placement.Reports.Report;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
- * Sets this node's {@link NodeBacklog} and load beside those of a few others: its partners, and the
- * nodes that are likeliest to have room. What all of them share, such as too many events or cold
- * code, no move can mend. Belongs to the controller's loop.
+ * Sets this node's {@link NodeBacklog} and load beside the {@link Reports} of a few others. What
+ * all of them share, such as too many events or cold code, no move can mend. Belongs to the
+ * controller's loop.
  */
 final class Comparison {
-  @Peers.Named("placement.wait")
-  record Ask() implements Peers.Request<Report> {}
-
-  /**
-   * @param waitMs its backlog: the recent one or the mean, whichever is worse
-   * @param last its backlog between the last two results
-   * @param window only for 0.6, as is {@code partsMs}, whose -1 says that it is not known
-   * @param events that it has logged in a second, lately
-   * @param takes whether it would take a log of a node that is behind
-   * @param idlePercent of its processors, lately. A node of 0.6 leaves it 0
-   */
-  record Report(
-      long waitMs,
-      Spell last,
-      long window,
-      long partsMs,
-      long events,
-      boolean takes,
-      long idlePercent) {
-    long busyPercent() {
-      return 100 - idlePercent;
-    }
-  }
-
-  private record Heard(Report report, long askedMs, long answeredMs) {}
-
   /** A backlog matters from this size on. */
   static final long BEHIND_MS = 100;
 
@@ -80,15 +44,11 @@ final class Comparison {
   /** A rise that all nodes share reaches some of them first, by up to this much. */
   private static final long LEAD_MS = 150;
 
-  /** News is old after so long. A node that has had no batch or question for so long rests. */
-  private static final long FRESH_MS = 1500;
-
   /** A surge that lasts becomes usual within 20 s. One that is brief is remembered for 6. */
   private static final long RECENT_MS = 5000;
 
   private static final long USUAL_MS = 30_000;
   private static final int ASKED_IN_TROUBLE = 4;
-  private static final int TRIPS = 8;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Context context;
@@ -96,13 +56,7 @@ final class Comparison {
   private final NodeBacklog.Gauges gauges;
   private final NodeBacklog backlog;
   private final Processors processors;
-  private final Map<String, Heard> heard = new HashMap<>();
-  private final Set<String> asking = new HashSet<>();
-  private final long[] tripsMs = new long[TRIPS];
-  private int nextTrip;
-  private List<Member> partners = List.of();
-  private List<Member> others = List.of();
-  private int turn;
+  private final Reports reports;
   private long tickedMs;
   private long neededMs = NEVER;
   private long behindSinceMs = Long.MAX_VALUE;
@@ -113,9 +67,6 @@ final class Comparison {
   private Load load = Load.NONE;
   private Spell last = Spell.NONE;
 
-  private volatile long askedMs = NEVER;
-  private volatile Report report = new Report(0, Spell.NONE, 0, -1, 0, false, 0);
-
   Comparison(Context context, Loop loop, NodeBacklog.Gauges gauges, Processors processors) {
     this.context = context;
     this.loop = loop;
@@ -123,22 +74,11 @@ final class Comparison {
     this.backlog = new NodeBacklog(loop, gauges);
     this.processors = processors;
     this.tickedMs = loop.nowMs();
-    context
-        .peers()
-        .serve(
-            Ask.class,
-            ask -> {
-              askedMs = loop.nowMs();
-              return CompletableFuture.completedFuture(report);
-            });
+    this.reports = new Reports(context, loop);
   }
 
   void follow(Placement placement) {
-    partners = placement.partnersOf(context.self());
-    others =
-        Stream.concat(partners.stream(), placement.roomiestFor(context.self()).stream())
-            .distinct()
-            .toList();
+    reports.follow(placement);
   }
 
   /**
@@ -149,7 +89,7 @@ final class Comparison {
    */
   void tick(boolean onTrial, boolean willing, boolean resultIsDue) {
     long nowMs = loop.nowMs();
-    heard.values().removeIf(one -> nowMs - one.answeredMs > FRESH_MS);
+    reports.dropOld();
     long events = gauges.takeEvents();
     neededMs = onTrial || events > 0 ? nowMs : neededMs;
     latestRate = faded(latestRate, events, Load.OVER_MS / 2.0);
@@ -157,13 +97,13 @@ final class Comparison {
     usualRate = faded(usualRate, events, USUAL_MS);
     load = processors.load();
     tickedMs = nowMs;
-    if (nowMs - Math.max(neededMs, askedMs) > FRESH_MS) {
+    if (nowMs - Math.max(neededMs, reports.askedMs()) > Reports.FRESH_MS) {
       backlog.rest();
     } else {
-      backlog.measure(heard.isEmpty() ? 0 : linkMs(), resultIsDue);
+      backlog.measure(reports.linkMs(), resultIsDue);
     }
     long waitMs = Math.max(backlog.recentMs(), backlog.meanMs());
-    report =
+    reports.setOwn(
         new Report(
             waitMs,
             last,
@@ -171,48 +111,23 @@ final class Comparison {
             -1,
             (long) recentRate,
             willing && load.busy() < MOST_OF_A_TAKER,
-            percent(1 - load.busy()));
+            percent(1 - load.busy())));
 
     behindSinceMs = lastingMs() < BEHIND_MS / 2 ? Long.MAX_VALUE : Math.min(behindSinceMs, nowMs);
     if (behindSinceMs <= nowMs || load.lasting(1) >= CROWDED - SLACK) {
-      askInTurn(others, ASKED_IN_TROUBLE);
-    } else if (nowMs - neededMs <= FRESH_MS) {
-      // The partners of a node on trial may be as slow as it is, and without logs it may have none.
-      askInTurn(onTrial || partners.isEmpty() ? others : partners, 1);
-    }
-  }
-
-  private void askInTurn(List<Member> nodes, int count) {
-    for (int i = 0; i < Math.min(count, nodes.size()); i++) {
-      ask(nodes.get(Math.floorMod(turn++, nodes.size())));
+      reports.askOthers(ASKED_IN_TROUBLE);
+    } else if (nowMs - neededMs <= Reports.FRESH_MS) {
+      // The partners of a node on trial may be as slow as it is.
+      if (onTrial) {
+        reports.askOthers(1);
+      } else {
+        reports.askAPartner();
+      }
     }
   }
 
   private double faded(double rate, long newEvents, double withinMs) {
     return rate * Math.exp((tickedMs - loop.nowMs()) / withinMs) + 1000.0 * newEvents / withinMs;
-  }
-
-  private void ask(Member other) {
-    long sentMs = loop.nowMs();
-    if (asking.add(other.id())) {
-      loop.after(
-          context
-              .peers()
-              .ask(other.peerAddress(), new Ask(), FRESH_MS)
-              .thenApply(its -> new Heard(its, sentMs, loop.nowMs())),
-          one -> {
-            asking.remove(other.id());
-            tripsMs[nextTrip] = one.answeredMs - sentMs;
-            nextTrip = (nextTrip + 1) % TRIPS;
-            heard.put(other.id(), one);
-          },
-          silence -> asking.remove(other.id()));
-    }
-  }
-
-  /** A quick one of the last round trips, since slow ones may be the other node's fault. */
-  private long linkMs() {
-    return LongStream.of(tripsMs).sorted().skip(TRIPS / 4).findFirst().orElseThrow();
   }
 
   NodeBacklog backlog() {
@@ -227,57 +142,52 @@ final class Comparison {
   /** Whether it has a backlog, and half of the others are prompt beside it. */
   boolean isBehind() {
     long ownMs = lastingMs();
-    return ownMs >= BEHIND_MS
-        && holdsForHalf(one -> one.askedMs - LEAD_MS >= behindSinceMs && isPrompt(one, ownMs));
+    return Math.min(ownMs, backlog.latestMs()) >= BEHIND_MS
+        && reports.holdsForHalf(
+            one -> one.askedMs() - LEAD_MS >= behindSinceMs && isPrompt(one, ownMs));
   }
 
-  /** Whether the next close will put it behind, and half of the others have the room for theirs. */
-  boolean isCrowded() {
-    return lastingLoad() >= crowdedFrom()
+  /**
+   * Whether the next close will put it behind, and half of the others have the room for theirs. The
+   * close of few logs needs less.
+   */
+  boolean isCrowded(boolean hasFewLogs) {
+    return lastingLoad() >= crowdedFrom() + (hasFewLogs ? SLACK : 0)
         && !backlog.hasStalledWithin(Load.OVER_MS)
-        && holdsForHalf(this::isRoomier);
+        && reports.holdsForHalf(this::isRoomier);
   }
 
   private double crowdedFrom() {
-    return Math.max(CROWDED, typical(Report::busyPercent) / 100.0 + ROOMIER);
+    return Math.max(CROWDED, reports.typical(Report::busyPercent) / 100.0 + ROOMIER);
   }
 
   /** With no more events than others have, since heavy logs would crowd any machine. */
   private double lastingLoad() {
-    return load.lasting(Math.min(1, typical(Report::events) / Math.max(1, latestRate)));
+    return load.lasting(Math.min(1, reports.typical(Report::events) / Math.max(1, latestRate)));
   }
 
   private static boolean isPrompt(Heard other, long besideMs) {
-    return MARGIN * other.report.waitMs <= besideMs;
+    return MARGIN * other.report().waitMs() <= besideMs;
   }
 
   /** All its use counts, so that nodes which share their processors find none roomier. */
   private boolean isRoomier(Heard other) {
-    return other.report.busyPercent() <= percent(lastingLoad() - ROOMIER)
-        && other.report.waitMs < BEHIND_MS;
-  }
-
-  private boolean holdsForHalf(Predicate<Heard> fact) {
-    return !others.isEmpty() && 2 * othersOfWhich(fact).count() >= others.size();
-  }
-
-  private Stream<Member> othersOfWhich(Predicate<Heard> fact) {
-    return others.stream().filter(node -> heard.containsKey(node.id()) && fact.test(heardOf(node)));
-  }
-
-  private Heard heardOf(Member node) {
-    return requireNonNull(heard.get(node.id()));
+    return other.report().busyPercent() <= percent(lastingLoad() - ROOMIER)
+        && other.report().waitMs() < BEHIND_MS;
   }
 
   /** The nodes that would take a log, and do better with it than one with such a backlog. */
   List<Member> takersBeside(long backlogMs) {
     long mostBusy = percent(backlogMs < FAR_BEHIND_MS ? CROWDED : MOST_OF_A_TAKER);
-    return othersOfWhich(
+    return reports
+        .ofOthers()
+        .filter(
             one ->
-                one.report.takes
-                    && one.report.busyPercent() < mostBusy
+                one.report().takes()
+                    && one.report().busyPercent() < mostBusy
                     && ((backlogMs >= BEHIND_MS && isPrompt(one, backlogMs)) || isRoomier(one)))
-        .sorted(Comparator.comparing(node -> heardOf(node).report.busyPercent()))
+        .sorted(Comparator.comparing(one -> one.report().busyPercent()))
+        .map(Heard::node)
         .toList();
   }
 
@@ -308,18 +218,18 @@ final class Comparison {
   /** Another machine would do no better with it, and it may pass. */
   boolean hasOwnSurge() {
     return recentRate > 2 * usualRate
-        && heard.values().stream().allMatch(one -> recentRate > 2 * one.report.events);
+        && reports.all().stream().allMatch(one -> recentRate > 2 * one.report().events());
   }
 
   /** Whether it logs more events than most others. If not, the machine is slow. */
   boolean worksMore() {
-    return recentRate > typical(Report::events);
+    return recentRate > reports.typical(Report::events);
   }
 
   /** Whether its backlog since the last result is hardly above what others have in a window. */
   boolean isKeepingUp() {
-    long mostMs = typical(its -> its.last.meanMs()) * 3 / 2 + NodeBacklog.SHORT_MS / 3;
-    return heard.isEmpty() || backlog.spell().meanMs() <= mostMs;
+    long mostMs = reports.typical(its -> its.last().meanMs()) * 3 / 2 + NodeBacklog.SHORT_MS / 3;
+    return reports.all().isEmpty() || backlog.spell().meanMs() <= mostMs;
   }
 
   void noteResult() {
@@ -330,24 +240,19 @@ final class Comparison {
     }
   }
 
-  private long typical(ToLongFunction<Report> figure) {
-    long[] all = heard.values().stream().map(Heard::report).mapToLong(figure).sorted().toArray();
-    return all.length == 0 ? 0 : all[all.length / 2];
-  }
-
   /** For the log. */
   @Override
   public String toString() {
     return "Its %s; it is %d%% busy (%d%% with batches, %d%% taken by others), with %d events a second. Typical of %d others: %d ms, %d%% and %d"
         .formatted(
             backlog,
-            report.busyPercent(),
+            percent(load.busy()),
             percent(load.work()),
             percent(load.taken()),
-            report.events,
-            heard.size(),
-            typical(Report::waitMs),
-            typical(Report::busyPercent),
-            typical(Report::events));
+            (long) recentRate,
+            reports.all().size(),
+            reports.typical(Report::waitMs),
+            reports.typical(Report::busyPercent),
+            reports.typical(Report::events));
   }
 }

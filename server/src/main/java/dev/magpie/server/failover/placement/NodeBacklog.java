@@ -83,8 +83,8 @@ public final class NodeBacklog {
     // While its threads are prompt, an entry waits for disks, and any owner's would.
     copiesMs = threadsMs < SHORT_MS ? 0 : gauges.uncopiedMs();
     long ms = wayMs + Math.max(threadsMs, copiesMs);
-    recent[next++ % RECENT_TICKS] = ms;
-    next %= RECENT_TICKS;
+    recent[next] = ms;
+    next = (next + 1) % RECENT_TICKS;
     spell.accept(ms);
     if (!awaitsThreads || threadsMs <= STALL_MS) {
       meanMs += Math.min(ms - meanMs, meanMs + (resultIsDue ? 2 : 1) * RISE_MS) / MEAN_TICKS;
@@ -112,6 +112,13 @@ public final class NodeBacklog {
 
   boolean hasStalledWithin(long ms) {
     return loop.nowMs() - stalledMs < ms;
+  }
+
+  /** The greater of the last two measures. */
+  long latestMs() {
+    return Math.max(
+        recent[Math.floorMod(next - 1, RECENT_TICKS)],
+        recent[Math.floorMod(next - 2, RECENT_TICKS)]);
   }
 
   /** Over the last half second. */

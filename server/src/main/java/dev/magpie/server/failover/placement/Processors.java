@@ -12,7 +12,7 @@ public interface Processors {
    *
    * @param own what this node has used
    * @param work the part of that which its threads for batches have
-   * @param taken what other processes or a hypervisor have
+   * @param taken what other processes or a hypervisor have, or a quota has withheld
    * @param takenNow the same, in the last second alone
    */
   record Load(double own, double work, double taken, double takenNow) {

@@ -132,7 +132,7 @@ final class Shedding {
     if (state == State.SETTLING) {
       return false;
     }
-    State found = judge();
+    State found = judge(placement.share());
     sinceMs = found == state ? loop.nowMs() : sinceMs;
     if (found.compareTo(state) > 0 || loop.nowMs() - sinceMs >= REMEMBERED_MS) {
       enter(found);
@@ -161,14 +161,14 @@ final class Shedding {
     return false;
   }
 
-  private State judge() {
+  private State judge(int share) {
     if (logs == 0 || comparison.hasOwnSurge()) {
       return State.KEEPING_UP;
     }
     if (comparison.isBehind()) {
       return State.BEHIND;
     }
-    return logs > 1 && loadIsOfTheseLogs() && comparison.isCrowded()
+    return logs > 1 && loadIsOfTheseLogs() && comparison.isCrowded(3 * logs <= 2 * share)
         ? State.CROWDED
         : State.KEEPING_UP;
   }
@@ -179,13 +179,16 @@ final class Shedding {
   }
 
   /**
-   * The part of a move that falls after the window's end delays the result. So a smaller backlog
-   * waits until that is out, or has been due for as long as a move takes.
+   * The part of a move that falls after the window's end delays the result, and a move in the close
+   * takes up to twice as long. So a smaller backlog waits until the result is out, or has been due
+   * for that long.
    */
   private boolean movePays(long untilEndMs, State found) {
     long moveMs = Math.min(MOVE_MS, context.layout().windowMs() / 2);
-    return comparison.backlog().recentMs() >= moveMs - Math.max(0, untilEndMs)
-        || (found == State.BEHIND && -untilEndMs >= moveMs);
+    long backlogNowMs = comparison.backlog().recentMs();
+    return untilEndMs >= 0
+        ? backlogNowMs >= moveMs - untilEndMs
+        : found == State.BEHIND && Math.max(backlogNowMs, -untilEndMs) >= 2 * moveMs;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.magpie.server.ingest.credit;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -18,6 +19,9 @@ public final class BatchAges {
   /** Senders that take longer to add up are too few to tell. */
   private static final long GATHER_MS = 1000;
 
+  /** A stamp may be any number. */
+  private static final long LONGEST_MS = 3_600_000;
+
   /** A sender's clock may lose a millisecond in so many. */
   private static final long DRIFT_ONE_IN = 4000;
 
@@ -32,7 +36,7 @@ public final class BatchAges {
     private long waitMs(long stampMs, long nowMs) {
       long ageMs = nowMs - nowMs / DRIFT_ONE_IN - stampMs;
       leastMs = Math.min(leastMs, ageMs);
-      return ageMs - leastMs;
+      return Longs.constrainToRange(ageMs - leastMs, 0, LONGEST_MS);
     }
   }
 
@@ -42,6 +46,7 @@ public final class BatchAges {
   private final List<Sample> samples = new ArrayList<>();
   private long round;
   private long roundBeganMs;
+  private long lastRoundMs;
   private long typicalMs;
   private long holdsUntilMs;
 
@@ -68,11 +73,13 @@ public final class BatchAges {
     boolean isEnough = waitsMs.length >= LEAST_SENDERS;
     if (isEnough) {
       typicalMs = waitsMs[waitsMs.length / 2];
-      holdsUntilMs = nowMs + Math.min(GATHER_MS, nowMs - roundBeganMs) * 3 / 4;
+      // Until the next round should be complete. One long round may have been a pause.
+      holdsUntilMs = nowMs + Math.min(lastRoundMs, nowMs - roundBeganMs) * 3 / 4;
     }
     if (isEnough || samples.size() == MOST_SENDERS || nowMs - roundBeganMs >= GATHER_MS) {
       samples.clear();
       round++;
+      lastRoundMs = Math.min(GATHER_MS, nowMs - roundBeganMs);
       roundBeganMs = nowMs;
     }
     return nowMs <= holdsUntilMs ? typicalMs : 0;

@@ -59,6 +59,15 @@ class BatchAgesTest {
     assertThat(afterATick(0, sender -> 0)).isZero();
   }
 
+  @Test
+  void alsoAfterAPauseOfTheNode() {
+    afterATick(40, sender -> 0);
+    afterATick(40, sender -> 0);
+    nowMs += 5000;
+    assertThat(afterATick(40, sender -> 5000)).isBetween(4990L, 5000L);
+    assertThat(afterATick(0, sender -> 0)).isZero();
+  }
+
   private long afterATick(int sending, IntToLongFunction ageMs) {
     nowMs += 100;
     for (int i = 0; i < sending; i++) {
