@@ -83,10 +83,33 @@ Ten one-core nodes had 64 groups and 8 M events a second, on a busy host. Hogs t
 Four nodes that each give seven logs away, and two that take them back, need about that many moves.
 Eight nodes at 9 M events a second have no room for such hogs: the first version took up to 5.0 s there, and the old code 7.8 s.
 
+## On forty machines
+
+Forty servers of four cores took 150 M events a second, through a doubling of the rate and four faults. This is one run of each build on the same machines, and the builds differ in much other work.
+Sixteen of 18 results came within a second, against ten with 0.6.0. The two others took 2.5 s each, and 217 logs moved. The run led to five changes, none of which it measured:
+
+| Seen | Change |
+|---|---|
+| A server that ran 35% of the time looked 47% busy. It shed after 3.0 s, two seconds before the close, and its last three groups took until 2.4 s. | A sleeping thread adds up the time in which the process stands still (`Standstills`), and idle time of that kind counts as taken. Stopped for 65 ms in each 100, a test program measured 0.63 to 0.77. |
+| After the doubling, a node shed 1.1 s into the close. The group that it kept longest closed at 1.5 s, and one that it gave away at 2.4 s. | In a close, logs move only from 2 s of backlog or delay. |
+| Four nodes gave half of their logs away for a backlog that had just ended. | The last two measures must show it too. Otherwise it costs a third, after the result. |
+| Four nodes went from 7 logs to 4, 2 and 1, which hardly changed their load, since most of it was the host's. | With two thirds of a share or less, the load must be ten points higher. |
+| A paused node took itself for slow, since one measure of 5 s stood for several ticks. | A measure stands for no longer than the last took to gather. |
+
+Two thirds of the sheds were for crowding, mostly at 67 to 75% busy. Were they needed? In the run of 0.6.0, which does not shed for that, a machine's busiest 2.5 s in mid-window foretold its close like this. Machines with an injected fault are left out.
+
+| Busy | Closes | Its middle part came over 0.3 s after the middle machine's |
+|---|--:|--:|
+| Under 55% | 489 | 0 |
+| 55 to 65% | 61 | 7 |
+| Over 65% | 45 | 9 |
+
+So four of five such sheds are in vain, and nothing that we measured tells which. But a window has about three such machines, so without shedding every other result would wait for one. **The tail is bought with moves.**
+
 ## What stands in the way
 
 - **A hog needs two seconds to show, and a move one more.** One that begins in a window's last three seconds still delays that result.
-- **A quota that stops the process is in neither signal** until a backlog forms, since the processors look idle. With half of its time a node kept its logs, and its results took 0.8 to 1.3 s.
+- **Logs move as often as before,** about one a second on forty machines. Hosts take a core from a machine for some seconds, and a log is a seventh of its work.
 - **Standbys often take a hogged node's logs first,** after 400 ms of silence. Handing over adds to that, since it makes all its snapshots at once. The collector's pauses explain only 140 ms of it.
 - **Cold nodes differ by chance.** One that is a second behind still sheds to another that has just had a quiet moment.
 - **A node that has just started still doubles its logs,** and needs four windows for its share.

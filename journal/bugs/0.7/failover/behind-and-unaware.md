@@ -10,6 +10,6 @@ Status: fixed. A node now measures the age of its batches, and the room on its p
 
 **Fix.** [Two signals and two state machines](../../../decisions/failover/knowing-the-backlog.md) replace the probes.
 
-**Cost.** One uncontended lock for each stamped batch, and four more readings of `/proc/stat` a second. Neither was measured by itself. The report that nodes exchange has one more field, which 0.6.0 ignores.
+**Cost.** One lock for each stamped batch, four more readings of `/proc/stat` a second, and 50 wake-ups a second on a node that has work. None of that was measured by itself. The report that nodes exchange has one more field, which 0.6.0 ignores.
 
 **Tests.** `aPublisherWhoseBacklogLiesInItsSocketsGivesLogsUpBeforeTheClose` and `aNearlyFullMachineGivesLogsUpBeforeTheCloseAndTakesThemBackAtOnce` in `LateOwnerScenariosTest`. `FailoverRulesTest` shows that each fails without its signal.
