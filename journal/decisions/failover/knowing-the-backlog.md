@@ -54,7 +54,7 @@ Three rules of 0.6 remain, because their scenarios fail without them: a surge on
 - **Cold nodes passed logs among themselves** while all were 77 to 100% busy. A node that is two thirds busy now takes logs only from one that is a second behind.
 - **A fixed third was too little** beside a hog that leaves 0.4. One node went from 7 logs to 4, 2 and 1, through a late close. The number now follows from what was taken in the last 0.75 s.
 - **A node that had lost all its logs came back by way of one.** Meanwhile two others were 1.2 s behind for 8 s, since every taker had reached its bound. It now remembers what a log needs, if neighbours were the cause. Without that condition, a machine that stays ten times too slow was offered 11 logs, where five are allowed.
-- **Room was first judged just after a result.** All loads then hold the close, so a node without logs beside a hog seemed no busier than the others. It is now judged in mid-window.
+- **Room was first judged just after a result.** All loads then hold the close, so a node without logs beside a hog seemed no busier than the others. It is now judged in mid-window. That first meant the middle of the next window without a result, which never comes if a long grace makes each result take 8 s. It now goes by the clock.
 - **A second cut followed the first after 1.1 s,** while the backlog was already shrinking. A node is now not judged while that goes on.
 - **One stall of 1.8 s passed for crowding,** and so did two hot groups, 50 s after they had come to rest.
 

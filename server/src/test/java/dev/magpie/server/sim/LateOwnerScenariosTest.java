@@ -177,6 +177,21 @@ class LateOwnerScenariosTest {
     world.await("it has its share again", WINDOW_MS, () -> world.logsServedBy(slow) == before);
   }
 
+  /** A sender without watermarks makes every result wait for the whole grace. */
+  @Test
+  void logsAlsoReturnWhileEachResultTakesMostOfAWindow() {
+    Layout layout = new Layout(WINDOW_MS, 6, 6, 6);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 8000, 16_000, 30_000);
+    Simulation world =
+        loaded(23, new Plan(3, 3, settings, 600_000).withAMachineEach(), StoragePlan.DEDICATED);
+    new Fleet(world).add(100, false);
+    Host slow = world.ownerOf(Context.groupLog(0));
+    slow.groupBytesPerMs /= 4;
+    world.await("it has a limit", WINDOW_MS, () -> memberOf(world, slow).mostLogs() != null);
+    slow.groupBytesPerMs = 0;
+    world.await("it has none", 4 * WINDOW_MS, () -> memberOf(world, slow).mostLogs() == null);
+  }
+
   /** Any owner would wait for them. */
   @RepeatedTest(1)
   void partsThatAreLateForTheirSendersMoveNothing() {

@@ -173,10 +173,20 @@ public final class LogLimit {
     if (resultIsNew && loop.nowMs() - judgedMs >= windowMs / 2) {
       endTrial(ready, steady);
     }
-    boolean isCalm = progress >= CALM_FROM && progress < CALM_UNTIL && shedding.isKeepingUp();
-    if (wasLate() && isFast && isCalm && ready && hasRested(steady) && comparison.isKeepingUp()) {
+    if (wasLate() && isFast && ready && hasRested(steady) && isCalm()) {
       raiseTo(fittingLogs());
     }
+  }
+
+  /** Whether results come, this node keeps up, and its load is that of a window's middle. */
+  private boolean isCalm() {
+    long windowMs = context.layout().windowMs();
+    double intoWindow = (double) Math.floorMod(context.timeMs(), windowMs) / windowMs;
+    return intoWindow >= CALM_FROM
+        && intoWindow < CALM_UNTIL
+        && loop.nowMs() - judgedMs < windowMs
+        && shedding.isKeepingUp()
+        && comparison.isKeepingUp();
   }
 
   private void endTrial(boolean ready, boolean steady) {
