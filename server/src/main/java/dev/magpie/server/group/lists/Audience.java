@@ -33,8 +33,9 @@ final class Audience {
   private int poorTrials;
   private int uselessWindows;
   private boolean tried;
+  private boolean settling;
 
-  /** {@code settlingWindows} pass before a list that is rough or inherited is put to a trial. */
+  /** At most {@code settlingWindows} pass before a rough or inherited list is put to a trial. */
   Audience(String name, int settlingWindows) {
     this.name = name;
     this.settlingWindows = settlingWindows;
@@ -53,10 +54,11 @@ final class Audience {
     }
   }
 
-  /** A backlog says nothing of the usual traffic, so only a loss of worth ends this pause. */
+  /** A backlog says nothing of the usual traffic, so no growth ends this pause. */
   private void settle() {
     triedEvents = Long.MAX_VALUE / GROWTH_FOR_TRIAL;
     windowsToTrial = settlingWindows;
+    settling = true;
   }
 
   /** Whether no list has been made for it yet. */
@@ -83,6 +85,7 @@ final class Audience {
   /** The worth is that of the list with which the trial has left it. */
   void noteTrial(double worth, long eventsInWindow, boolean rough) {
     tried = true;
+    settling = false;
     bestWorth = worth;
     triedEvents = eventsInWindow;
     uselessWindows = isUseful(worth) ? 0 : uselessWindows;
@@ -97,14 +100,18 @@ final class Audience {
     return worth > probe.price(0) / 2;
   }
 
-  /** Returns whether its list is still worth having. */
-  boolean endWindow() {
+  /**
+   * Returns whether its list is still worth having.
+   *
+   * @param closedPromptly which shows that the group has no backlog, and so has room for a trial
+   */
+  boolean endWindow(boolean closedPromptly) {
     double worth = probe.worth(events);
     bestWorth = Math.max(bestWorth, worth);
     uselessWindows = isUseful(worth) ? 0 : uselessWindows + 1;
     boolean changed = worth < bestWorth - LOSS_FOR_TRIAL || events > GROWTH_FOR_TRIAL * triedEvents;
     poorTrials = changed ? 0 : poorTrials;
-    windowsToTrial = changed ? 0 : windowsToTrial - 1;
+    windowsToTrial = changed || (settling && closedPromptly) ? 0 : windowsToTrial - 1;
     probe = new Coverage(probe.list);
     lastEvents = events;
     events = 0;

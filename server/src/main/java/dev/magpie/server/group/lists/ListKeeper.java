@@ -39,6 +39,9 @@ public final class ListKeeper {
   private static final int LEAST_SETTLING = 2;
   private static final int SETTLING_CHOICES = 3;
 
+  /** A close is prompt if it takes less than this part of a window. */
+  private static final int PROMPT_CLOSES_IN_WINDOW = 25;
+
   private final Context context;
   private final OwnerTerm term;
   private final GroupState state;
@@ -129,8 +132,12 @@ public final class ListKeeper {
   private void endWindow(List<LiveList> next) {
     next.removeIf(live -> !isNewest(live) && !usedIds.contains(live.list().id()));
     usedIds.clear();
+    boolean closedPromptly =
+        state.oldestOpen() >= window
+            && context.timeMs() - context.layout().startOf(window)
+                < windowMs / PROMPT_CLOSES_IN_WINDOW;
     for (Audience audience : audiences.values()) {
-      if (!audience.endWindow()) {
+      if (!audience.endWindow(closedPromptly)) {
         next.removeIf(live -> live.audience().equals(audience.name));
       }
     }

@@ -8,6 +8,7 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.NameList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,10 @@ class ListTrialTest {
 
   private final Audience audience = new Audience("", SETTLING_WINDOWS);
   private final ListTrial trial = new ListTrial(audience, 0, WINDOW_MS, 4 << 20);
+
+  private static List<String> namesOf(String prefix) {
+    return IntStream.range(0, 100).mapToObj(i -> prefix + "-" + i).toList();
+  }
 
   private static Batch batchOf(String prefix) {
     BatchBuilder builder = new BatchBuilder();
@@ -37,7 +42,7 @@ class ListTrialTest {
   private int windowsUntilATrial(Batch batch) {
     int windows = 0;
     for (audience.note(batch); !audience.wantsTrial() && windows < 100; audience.note(batch)) {
-      audience.endWindow();
+      audience.endWindow(false);
       windows++;
     }
     return windows;
@@ -62,6 +67,20 @@ class ListTrialTest {
   void aNewOwnerSavesItsBacklogBeforeItTriesForABetterList() {
     audience.use(INHERITED);
     assertThat(windowsUntilATrial(batchOf("a"))).isEqualTo(SETTLING_WINDOWS);
+  }
+
+  @Test
+  void aPromptCloseEndsThatWaitButNotThePauseAfterAWholeTrial() {
+    audience.use(INHERITED);
+    audience.note(batchOf("a"));
+    audience.endWindow(true);
+    assertThat(audience.wantsTrial()).isTrue();
+
+    audience.noteTrial(0.9, BATCH_EVENTS, false);
+    audience.use(NameList.of(3, List.of("r"), namesOf("a"), List.of()));
+    audience.note(batchOf("a"));
+    audience.endWindow(true);
+    assertThat(audience.wantsTrial()).isFalse();
   }
 
   @Test
