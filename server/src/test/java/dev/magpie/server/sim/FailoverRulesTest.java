@@ -268,8 +268,8 @@ class FailoverRulesTest {
             "among many, one rough machine excuses no other",
             "Notice.amongManyOneRoughMachine",
             DETECTOR,
-            "reachedByMost(others)",
-            "Longs.max(others)"),
+            "others.length / NODES_PER_OUTLIER",
+            "0"),
         new Rule(
             "but an owner's own delays excuse it",
             "Notice.amongManyARoughOwner",

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * <p>Every node works out the same ring from the members, up or not, so no failure changes it.
  */
 public final class MachineRing {
-  /** Three for the other copies and one to spare. As many share a dead machine's logs. */
+  /** Three for the other copies and one to spare. At least as many stand by. */
   public static final int PARTNERS = 4;
 
   /** A machine, with its nodes in the order of their ids. */

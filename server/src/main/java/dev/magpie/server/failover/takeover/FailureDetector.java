@@ -42,6 +42,9 @@ final class FailureDetector {
   /** An owner has failed only if it is this many times worse off than others have lately been. */
   private static final int MARGIN = 4;
 
+  /** One in so many nodes is taken to be slow for a reason of its own. */
+  private static final int NODES_PER_OUTLIER = 4;
+
   private static final int WITNESSES = 3;
   private static final int PANEL = 5;
 
@@ -250,8 +253,9 @@ final class FailureDetector {
     if (isAmongFew()) {
       return null;
     }
-    long[] others = slowestReplies(this::isReady).toArray();
-    long commonMs = others.length == 0 ? 0 : reachedByMost(others);
+    long[] others = slowestReplies(this::isReady).sorted().toArray();
+    int outliers = others.length / NODES_PER_OUTLIER;
+    long commonMs = others.length == 0 ? 0 : others[others.length - 1 - outliers];
     return Math.min(settings.timeoutMs(), Math.max(ownDelayMs(), commonMs));
   }
 
