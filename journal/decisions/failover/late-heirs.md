@@ -1,6 +1,6 @@
 # Late heirs must not start a cascade
 
-Status: in force, but [late parts are no longer a signal](knowing-the-backlog.md). An heir that turns late goes back to what it has carried, no heir takes logs without bound, and a roll-over does not spoil a snapshot.
+Status: in force, but [late parts are no longer a signal](knowing-the-backlog.md). An heir that turns late goes back to what it has carried, no heir takes logs without bound, and a roll-over does not spoil a snapshot. The bound on an heir is now [one log above the mean](one-log-for-each-heir.md).
 
 ## The problem
 

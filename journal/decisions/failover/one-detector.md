@@ -1,6 +1,6 @@
 # One failure detector
 
-Status: in force. An owner is judged against its standby, and the voters' leader owns no logs.
+Status: in force. An owner is judged against its standby, and the voters' leader owns no logs. Later: among many nodes [the owner states its delays](owners-state-their-delays.md).
 
 ## The problem
 

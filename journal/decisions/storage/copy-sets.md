@@ -1,6 +1,6 @@
 # Copies and standbys on four fixed partners
 
-Status: in force. The two on each side of its owner, on a ring in which zones take turns.
+Status: in force. The two on each side of its owner, on a ring in which zones take turns. Later: an owner with more than four logs has [more standbys](../failover/one-log-for-each-heir.md), and each holds a copy.
 
 ## The problem
 
