@@ -432,7 +432,7 @@ class FailoverRulesTest {
             "a leader without logs is not first in line",
             "Failover.anIdleLeader",
             "failover/placement/StandbyLines",
-            "line.isEmpty() && sparesLeader ?",
+            "(line.isEmpty() && sparesLeader) ?",
             "false ?"),
         new Rule(
             "a standby makes a late part",

@@ -168,7 +168,7 @@ final class StandbyLines {
     Predicate<Member> spared =
         node ->
             warm.size() >= LEAST_READY
-                && (line.isEmpty() && sparesLeader ? isCold(node) : isUnready(node));
+                && ((line.isEmpty() && sparesLeader) ? isCold(node) : isUnready(node));
     while (line.size() < STANDBYS && !left.isEmpty()) {
       Member next =
           Collections.min(
