@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 
 /**
@@ -31,6 +32,9 @@ public final class Contribution {
 
   /** Latency summaries beyond this are held as bytes. The reference load's fit. */
   public static final int MAX_UNPACKED_BYTES = 1_500_000;
+
+  /** Counts of this size take milliseconds to fold: those of three or four busy groups. */
+  private static final int SHARED_FOLD_BYTES = 1 << 20;
 
   private static final Envelope ENVELOPE = new Envelope('W', 3);
 
@@ -91,7 +95,7 @@ public final class Contribution {
    * The same, with the same bytes.
    *
    * @param maxUnpackedBytes so much is left as objects, for a result that will be read at once
-   * @param helpers may fold some of the regions meanwhile, if those are many
+   * @param helpers may fold the counts and some of the regions meanwhile, if those are large
    */
   public static Contribution fold(
       List<Contribution> parts,
@@ -103,6 +107,18 @@ public final class Contribution {
     List<Contribution> ordered =
         parts.stream().sorted(Comparator.comparingInt(part -> part.shards.first())).toList();
     long[] weights = ordered.stream().mapToLong(Contribution::events).toArray();
+    FutureTask<Folded<CounterSummary>> counters =
+        new FutureTask<>(
+            () ->
+                foldCounters(
+                    ordered.stream().map(part -> part.counters).toList(),
+                    weights,
+                    settings,
+                    stage));
+    if (ordered.stream().mapToLong(part -> part.counters().heapBytes()).sum()
+        >= SHARED_FOLD_BYTES) {
+      helpers.execute(counters);
+    }
     MergePlan plan = settings.latencyShape().plan(weights);
     RegionLatencies.Fold latencies =
         RegionLatencies.fold(
@@ -111,12 +127,13 @@ public final class Contribution {
             mergeAt(stage),
             maxUnpackedBytes,
             helpers);
+    // It does nothing if a helper has begun, so this thread never waits for one to be free.
+    counters.run();
     return new Contribution(
         settings,
         parts.get(0).window,
         shards,
-        foldCounters(
-            ordered.stream().map(part -> part.counters).toList(), weights, settings, stage),
+        RegionLatencies.outcomeOf(counters),
         storyOf(latencies, plan, stage, (leaf, size) -> ordered.get(leaf).latencies.with(size)));
   }
 

@@ -66,6 +66,7 @@ final class RegionLatencies {
   private static final int REGION_BYTES = 300;
 
   private static final int REGIONS_PER_SLICE = 128;
+  private static final int BYTES_PER_SLICE = 2 << 20;
   private static final int MAX_SLICES = 8;
 
   private final SortedMap<String, Held> byName = new TreeMap<>();
@@ -89,8 +90,8 @@ final class RegionLatencies {
   }
 
   /**
-   * Runs the plan for each region. Many regions are cut into slices, which the helpers may take.
-   * This thread folds all that they have not begun, so it never waits for one to be free.
+   * Runs the plan for each region. Many or large regions are cut into slices, which the helpers may
+   * take. This thread folds all that they have not begun, so it never waits for one to be free.
    */
   static Fold fold(
       List<RegionLatencies> parts,
@@ -101,7 +102,9 @@ final class RegionLatencies {
     SortedSet<String> sorted = new TreeSet<>();
     parts.forEach(part -> sorted.addAll(part.byName.keySet()));
     List<String> names = List.copyOf(sorted);
-    int count = Math.min(MAX_SLICES, 1 + names.size() / REGIONS_PER_SLICE);
+    long bytes = parts.stream().mapToLong(RegionLatencies::heapBytes).sum();
+    long worthwhile = 1 + Math.max(names.size() / REGIONS_PER_SLICE, bytes / BYTES_PER_SLICE);
+    int count = (int) Math.min(worthwhile, Math.min(MAX_SLICES, Math.max(1, names.size())));
     List<FutureTask<Fold>> slices = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       List<String> slice = names.subList(i * names.size() / count, (i + 1) * names.size() / count);
@@ -120,7 +123,7 @@ final class RegionLatencies {
     return new Fold(root, List.of(sizes));
   }
 
-  private static Fold outcomeOf(FutureTask<Fold> slice) {
+  static <T> T outcomeOf(FutureTask<T> slice) {
     try {
       return slice.get();
     } catch (ExecutionException e) {

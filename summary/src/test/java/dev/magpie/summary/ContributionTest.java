@@ -52,6 +52,28 @@ class ContributionTest {
   }
 
   @Test
+  void largeCountsAndRegionsAreOfferedToHelpersAndFoldToTheSameBytesWhoeverTakesThem() {
+    FoldSettings settings = FoldSettings.of(16, 16);
+    List<Contribution> parts = new ArrayList<>();
+    for (int shard = 0; shard < 16; shard++) {
+      ShardRecorder recorder = new ShardRecorder(settings, shard);
+      for (int event = 0; event < 40_000; event++) {
+        recorder.add("merchant-" + (shard * 100 + event % 1000), "r" + event % 16, event);
+      }
+      parts.add(recorder.seal(0));
+    }
+    List<Runnable> neverRun = new ArrayList<>();
+
+    Contribution alone = Contribution.fold(parts, settings, Stage.ROOT, 1 << 20, neverRun::add);
+    Contribution helped =
+        Contribution.fold(parts, settings, Stage.ROOT, 1 << 20, task -> new Thread(task).start());
+
+    assertThat(neverRun).as("the counts, and some regions").hasSizeGreaterThan(1);
+    assertThat(helped.toBytes()).isEqualTo(alone.toBytes());
+    assertThat(alone.events()).isEqualTo(16 * 40_000);
+  }
+
+  @Test
   void manyRegionsFoldToTheSameBytesWhetherHelpersRunOrNot() {
     FoldSettings both = FoldSettings.of(2, 2);
     List<Contribution> parts = new ArrayList<>();
