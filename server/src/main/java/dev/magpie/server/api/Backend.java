@@ -199,7 +199,8 @@ public interface Backend {
       int group, long from, long to, EventFilter filter, boolean described, LongConsumer room);
 
   /**
-   * Whether a window has just ended, no later than this time, and its result waits for this node.
+   * Whether a window has just ended, no later than this time, and this node is still making its
+   * parts.
    */
   boolean isClosingBefore(long timeMs);
 
