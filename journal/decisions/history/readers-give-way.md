@@ -48,6 +48,7 @@ At 7.5 M events a second both builds were seconds late without any reader, so th
 
 - A reader got between 8% more and 23% less. On a node with two cores a replay now has one thread, where it had up to four. We did not measure an idle node.
 - A node with a reader still shows as 100% busy.
+- A range keeps its borrowed memory while it waits, as a query does, until the groups recall it. `MemoryScenariosTest.aLoanIsRecalled...` then failed in its set-up, which took all memory at a moment when a simulated reader had some. It now waits until none is lent.
 - A step is not interrupted. The last fold of a long range can take a few hundred milliseconds, on one thread.
 - Only the reader's own node is asked. A storage node that serves its reads does so as fast as they come, which took 4% of a core.
 - Queries and ranges pass through the same gate, but only replays were measured with it.

@@ -28,7 +28,7 @@ A node's core was full from the window's end until 300 ms, and 79% busy until 40
 
 ## What changed
 
-**A crowded node announces a silence of 300 ms, and keeps receipts back within it.** Crowded means that it [asks for longer intervals](../ingest/asking-in-time.md). A receipt goes once the node has made its parts, or in place of the notice that would be due. The publisher waits for the result.
+**A crowded node announces a silence of 300 ms, and keeps receipts back within it.** Crowded means that it [asks for longer intervals](../ingest/asking-in-time.md). A receipt goes once the node has made its parts, or in place of the notice that would be due.
 The variants took turns window by window, in two runs of three minutes with different seeds on a busy host. Cells are the median and the range, in ms. The first run released receipts at the seals, and they then competed with the folds.
 
 | | Windows | Notices | The last seal | Shown |
@@ -47,6 +47,15 @@ The cost is that a client with a spare link asks for its group's owner after 400
 
 **A node folds drafts.** A group shows its part to its own node while the seal is written. The node folds and encodes those, and sends the bytes only if each group then gives the very same object, which it does only after a durable seal.
 That takes 4 ms of CPU for two groups off the critical path, and presumably ten or more for seven. One-core nodes cannot show the gain, and it was not measured alone.
+
+## On forty machines
+
+One run of each build on the same machines, at 150 M events a second. This build has all of this release's changes, so the gain is not ours alone. In the nine windows that no fault or step delayed, half of the machines had closed after 170 to 232 ms, and **their seals followed after 43 to 66 ms.** With 0.6.0 they followed after 89 to 129 ms, in seven windows whose senders were on time. The results took 0.42 to 0.89 s, and 0.48 at the median.
+
+The largest step was then from the last part to the root: 41 to 121 ms in eight of those windows, where one hop takes 8 to 13 ms on quiet machines. It took 75 to 121 when the slowest machine was also a relay. The root's fold and ranking took up to 33 ms on one thread, with two cores idle. Two changes followed, which that run did not have:
+
+- **Large parts fold on several threads,** the counts on one and the regions in slices. Sixteen parts took 16 ms of CPU in a small benchmark, in seven pieces of at most 4 ms. We first split off only the counts, which proved to be a fifth.
+- **The publisher no longer keeps its receipts back until the result.** Its silence ran out just as the parts came in. That is read from its threads' samples, and the gain was not measured.
 
 ## What lost
 
@@ -80,4 +89,4 @@ These were not built:
 3. **Silence is the clients' only sign of a fault.** If a standing question on the spare link told them of a new owner, receipts could wait for the result on every machine.
 4. **The last second is still the fullest.** A node's standbys follow their logs then, which took 50 ms of each core in it.
 5. **Credit caps a group on a crowded node.** A one-core node gives a group 4 MB, or 170,000 events, and a batch holds it for a flush of 100 ms and a sync. With two groups a node and 1.25 M events a second for each, results came 2 to 6 s late while the nodes were 62 to 82% busy, in 0.6.0 too. We infer the cause from those figures, and did not trace it. On the forty machines a group has half that rate, and 10 MB.
-6. **From the last part to the result** there are two appends in a row, the summary's and the result's, and 12 ms of folding and ranking on one thread. That took 30 ms here in the one window that we traced.
+6. **From the last part to the result** there are two appends in a row, the summary's and the result's, which took about 30 ms on the forty. Before them lies a relay's hop, on a machine that is sending its receipts. Relays are chosen by name, and not by speed.

@@ -75,6 +75,7 @@ class MemoryScenariosTest {
     Simulation world = cluster(0, Plan.of(3, 2000, 8000), node -> 120 * MB);
     Host host = world.hosts.get(0);
     Core core = requireNonNull(host.core());
+    world.await("no reader has a loan", 5000, () -> core.loans().lentBytes() == 0);
     long allButLittle = host.heap.groupsAndLoans(true) - core.groups().reservedBytes() - 2 * MB;
     Loans.Loan loan = core.loans().line(allButLittle, Runnable::run).draw();
     CompletableFuture<Void> recalled = loan.whenRecalled();
