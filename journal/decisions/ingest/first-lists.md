@@ -1,6 +1,6 @@
 # A rough first list, and none at a takeover
 
-Status: in force. The first list is made of 100,000 events. A list that is rough or inherited is put to a trial only after two to four windows, and that trial samples evenly.
+Status: in force. The first list is made of 100,000 events. A list that is rough or inherited is put to a trial only after a prompt close, or else after two to four windows, and that trial samples evenly.
 
 ## The problem
 
@@ -19,9 +19,11 @@ So it came exactly when a node had least room. After a restart of all it took 1.
 
 Unless it says otherwise, three one-core nodes took 7 to 7.5 M events a second, once for each row.
 
+That wait is for nodes with a backlog. One with room was still shipping lists in its second minute, so a close that takes under 4% of a window now ends the wait.
+
 An inherited list is still watched. If it loses ten points of worth, a trial begins at the next window's end, and a useless one is retired as before.
 
 ## What it gains, and what it costs
 
 Alone, the rough list did not lift [five cold nodes](../operations/pacing-the-jit.md#what-failed) out of their overload: they saved 3.1 M/s against 3.0. It was not taken out of the final build to see what it gains there.
-A busy cluster now ships two lists to each sender in its first minute, and has the good one up to 40 s later. Audiences with under 100,000 events in a window and a group get their first list as before.
+A busy cluster now ships two lists to each sender in its first minute, and has the good one 10 to 40 s later. Audiences with under 100,000 events in a window and a group get their first list as before.

@@ -1,6 +1,6 @@
 # Pacing the JIT
 
-Status: in force. Methods wait in C1's code without a profile, and go on to C2 hottest first, as the node has room. Five cold nodes at 12 M/s are 2 s late instead of 6 to 12. The goal of 1% redated is missed.
+Status: in force. Methods wait in C1's code without a profile, and go on to C2 hottest first, as the node has room. Five cold nodes at 12 M/s are 1.8 to 5.6 s late instead of 5 to 18. The goals of 2 s and of 1% redated are missed.
 
 ## The problem
 
@@ -81,15 +81,16 @@ No real container was tried. On a `small` node the pacer ends at once, and chang
 
 ## All together
 
-Five one-core nodes took 12 M/s from `bench`, alone on a quiet EPYC, with every answer checked. One run.
+Five one-core nodes took 12 M/s from `bench`, alone on an EPYC, with every answer checked. The load's first window is left out.
 
-| | The worst result, s | The most of a window redated |
-|---|--:|--:|
-| 0.6.0 | 5.9 to 11.8 | 22 to 49% |
-| Now | 2.0, and then 1.85 and 1.76 | 13%, and then 1% and 0 |
-| The goal | 2 | 1% |
+| | The worst result, s | The most of a window redated | Saved in seconds 5 to 15, M/s |
+|---|--:|--:|--:|
+| These changes, one run | 2.0 | 13% | 12.9 |
+| With the release's other changes, three runs | 1.8, 4.0, 5.6 | 3%, 21%, 30% | 14.9, 13.5, 8.9 |
+| 0.6.0, in turn with those | 17.9, 5.0, 9.1 | 79%, 52%, 44% | 5.0, 7.5, 8.6 |
+| The goal | 2 | 1% | |
 
-The load's first window is left out in both. Its result took 5.0 s.
+The first and third runs of 0.6.0 waited for the host. The load begins with a window, so the nodes had 2 to 12 s between being ready and the load. That may explain the spread, but was not recorded. In the two worse runs, logs also moved while the backlog lasted.
 
 ## What it costs
 
@@ -101,11 +102,15 @@ Two single nodes ran side by side at 1.5 M/s, once. Cores in use:
 | Now | 0.60 | 0.50 | 0.35 | 0.33 | 0.34 |
 
 So work has moved from the first half minute into the second, and that includes the better lists. Results in that second half minute took 0.5 to 1.8 s, against 0.6 to 0.8. From 90 s on the groups' and sockets' threads took the same time to two digits, and results 0.35 to 0.80 s against 0.39 to 0.64.
+
+Five nodes of two cores at 12 M/s then took 0.190 to 0.204 CPU-seconds for a million events in seconds 60 to 90, against 0.175 to 0.191 for 0.6.0. That includes the release's other changes. On forty machines the groups' threads took the same as 0.6.0's from a minute after the load began, and C1 took about 1% of a node's time more.
+Two changes followed. A group whose closes are prompt makes [its better list](../ingest/first-lists.md) at once. And the launcher lowers C2's threshold from 5,000 calls to 3,000, since parking had put each method 2,048 calls later.
+
 A start got no slower: 4.6 s against 5.1. The pacer wakes five or ten times a second.
 
 ## What stands in the way
 
 **The first five seconds.** Three one-core nodes saved 5 of 7.5 M/s in them. One node's profile has C2 at 24%, C1 at 9%, and the JVM's own calls and the interpreter at about a sixth. Nothing has run the port, the credit, the log or storage before the load does.
-The closing rule waits for no sender that is new, so whatever is left of that backlog at the first window's end is redated. In the run above, four owners saved 12.9 M/s while they caught up, and the voters' leader owned no group.
+The closing rule waits for no sender that is new, so whatever is left of that backlog at the first window's end is redated. In the first run above, four owners saved 12.9 M/s while they caught up, and the voters' leader owned no group.
 
 A warm-up of that path needs batches that are really saved. Refused ones would mark windows as cut short, and a second node in the process would share ZooKeeper's and the ports' static state. Neither was built.

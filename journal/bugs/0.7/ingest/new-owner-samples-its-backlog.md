@@ -1,6 +1,6 @@
 # A new owner spent half of its time on a list that it already had
 
-Status: fixed in 0.7. An inherited list is trusted for two to four windows.
+Status: fixed in 0.7. An inherited list is trusted until a window closes promptly, and for four windows at most.
 
 A developer found it in a profile of a restart of all nodes. While a result waited for the backlog, `ListTrial` took 45% of the groups' threads.
 
