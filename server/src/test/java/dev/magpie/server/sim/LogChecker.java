@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.manifest.Manifest;
@@ -79,8 +80,19 @@ final class LogChecker {
           } else if (name.equals("declared-views")) {
             byte[] lane = documents.truth().read(name).join().bytes();
             model.declaredViewsFrom = Json.read(lane, DeclaredLane.class).fromWindow();
+          } else if (name.equals("view-arrears")) {
+            noteLateViews(documents.truth().read(name).join().bytes());
           }
         };
+  }
+
+  private void noteLateViews(byte[] arrears) {
+    for (JsonNode run : Json.read(arrears, JsonNode.class).get("paid")) {
+      long from = run.get("from").asLong();
+      for (long window = from; window <= run.get("to").asLong(); window++) {
+        model.lateViews.put(run.get("first_index").asLong() + window - from, window);
+      }
+    }
   }
 
   Manifest manifestOf(String log) {

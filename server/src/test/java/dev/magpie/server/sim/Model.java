@@ -122,6 +122,9 @@ final class Model {
   private long viewsFrom = UNSAVED;
   long declaredViewsFrom = UNSAVED;
 
+  /** The window of each late part that the voters' record has ever named, by its index. */
+  final Map<Long, Long> lateViews = new HashMap<>();
+
   private final Scheduler scheduler;
   private final Plan plan;
   private final ClusterSettings settings;
@@ -385,10 +388,12 @@ final class Model {
             : log.equals(Context.BLOCKS_LOG) ? blocks : summaries;
     for (long index = from; index < before; index++) {
       long window =
-          log.startsWith("view")
-              ? (log.contains("-declared") ? declaredViewsFrom : viewsFrom)
-                  + (List.of("views", "views-declared").contains(log) ? index : 7 * index)
-              : results ? firstWindow + index : lastWindows.get((int) index);
+          log.equals(Context.LATE_VIEWS_LOG)
+              ? lateViews.getOrDefault(index, UNSAVED)
+              : log.startsWith("view")
+                  ? (log.contains("-declared") ? declaredViewsFrom : viewsFrom)
+                      + (List.of("views", "views-declared").contains(log) ? index : 7 * index)
+                  : results ? firstWindow + index : lastWindows.get((int) index);
       scheduler.check(
           window == UNSAVED || hasOutlived(events ? log : Context.RESULTS_LOG, window, retentionMs),
           Promise.RETAINED,
