@@ -30,9 +30,11 @@ import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporterBuilder;
 import io.opentelemetry.exporter.otlp.trace.OtlpGrpcSpanExporter;
 import io.opentelemetry.exporter.otlp.trace.OtlpGrpcSpanExporterBuilder;
+import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.IdGenerator;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.OutputStream;
@@ -42,6 +44,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -177,11 +180,13 @@ class OpenTelemetryIT {
             new Slo(Map.of(key, Set.of("billing")), Set.of(), 1000, new BigDecimal("0.9"), 60_000));
       }
       long first = rig.now();
-      OtlpHttpSpanExporter exporter =
-          OtlpHttpSpanExporter.builder()
-              .setEndpoint(rig.node(1).url() + "/v1/traces")
-              .setTimeout(PATIENCE)
-              .build();
+      CountingExporter exporter =
+          new CountingExporter(
+              OtlpHttpSpanExporter.builder()
+                  .setEndpoint(rig.node(1).url() + "/v1/traces")
+                  .setTimeout(PATIENCE)
+                  .build(),
+              new AtomicInteger());
       try (SdkTracerProvider provider =
           SdkTracerProvider.builder()
               .setResource(Resource.builder().put("cloud.region", "eu").build())
@@ -202,15 +207,13 @@ class OpenTelemetryIT {
                 .setAttribute("payment.account", "apart")
                 .startSpan();
         serve(tracer, apart, "apart");
-        assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
-            .isTrue();
+        exporter.flushUntil(3, provider);
         apart.end();
         TraceState oneIn16 = TraceState.builder().put("ot", "th:f").build();
         SpanContext noParent =
             SpanContext.create("0".repeat(32), "0".repeat(16), TraceFlags.getSampled(), oneIn16);
         serve(tracer, Span.wrap(noParent), "sampled");
-        assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
-            .isTrue();
+        exporter.flushUntil(5, provider);
       }
 
       long last = rig.now();
@@ -228,6 +231,37 @@ class OpenTelemetryIT {
       String range = "from=" + first + "&to=" + last;
       assertThat(node.slo("team", null, range).sampledEvents()).isEqualTo(1);
       assertThat(node.slo("source", null, range).sampledEvents()).isZero();
+    }
+  }
+
+  /** Counts the spans of the exports that have succeeded. */
+  private record CountingExporter(SpanExporter real, AtomicInteger exported)
+      implements SpanExporter {
+    /** The SDK may answer a flush with the outcome of the one that has just ended. */
+    void flushUntil(int spans, SdkTracerProvider provider) throws Exception {
+      eventually(
+          () -> {
+            assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
+                .isTrue();
+            assertThat(exported).hasValue(spans);
+          });
+    }
+
+    @Override
+    public CompletableResultCode export(Collection<SpanData> spans) {
+      int size = spans.size();
+      CompletableResultCode result = real.export(spans);
+      return result.whenComplete(() -> exported.addAndGet(result.isSuccess() ? size : 0));
+    }
+
+    @Override
+    public CompletableResultCode flush() {
+      return real.flush();
+    }
+
+    @Override
+    public CompletableResultCode shutdown() {
+      return real.shutdown();
     }
   }
 
