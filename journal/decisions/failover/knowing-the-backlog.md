@@ -92,8 +92,8 @@ Sixteen of 18 results came within a second, against ten with 0.6.0. The two othe
 |---|---|
 | A server that ran 35% of the time looked 47% busy. It shed after 3.0 s, two seconds before the close, and its last three groups took until 2.4 s. | A sleeping thread adds up the time in which the process stands still (`Standstills`), and idle time of that kind counts as taken. Stopped for 65 ms in each 100, a test program measured 0.63 to 0.77. |
 | After the doubling, a node shed 1.1 s into the close. The group that it kept longest closed at 1.5 s, and one that it gave away at 2.4 s. | In a close, logs move only from 2 s of backlog or delay. |
-| Four nodes gave half of their logs away for a backlog that had just ended. | The last two measures must show it too. Otherwise it costs a third, after the result. |
-| Four nodes went from 7 logs to 4, 2 and 1, which hardly changed their load, since most of it was the host's. | With two thirds of a share or less, the load must be ten points higher. |
+| Four nodes gave half of their logs away for a backlog that had just ended. | The last two measures must show it too. Otherwise it costs as much as crowding, after the result. |
+| Four nodes went from 7 logs to 4, 2 and 1, which hardly changed their load, since most of it was the host's. | With two thirds of a share or less beside such a neighbour, the load must be ten points higher. |
 | A paused node took itself for slow, since one measure of 5 s stood for several ticks. | A measure stands for no longer than the last took to gather. |
 
 Two thirds of the sheds were for crowding, mostly at 67 to 75% busy. Were they needed? In the run of 0.6.0, which does not shed for that, a machine's busiest 2.5 s in mid-window foretold its close like this. Machines with an injected fault are left out.
@@ -104,12 +104,13 @@ Two thirds of the sheds were for crowding, mostly at 67 to 75% busy. Were they n
 | 55 to 65% | 61 | 7 |
 | Over 65% | 45 | 9 |
 
-So four of five such sheds are in vain, and nothing that we measured tells which. But a window has about three such machines, so without shedding every other result would wait for one. **The tail is bought with moves.**
+So four of five such sheds are in vain, and nothing that we measured tells which. But a window has about three such machines, so without shedding every other result would wait for one. **The tail is bought with moves:** 0.6.0 made 117 in its run, and the faults need about 55.
+A node with seven logs now gives two away for crowding, and not three. That should bring it from 69 to 60% busy, by an estimate of 4.5 points for a log.
 
 ## What stands in the way
 
 - **A hog needs two seconds to show, and a move one more.** One that begins in a window's last three seconds still delays that result.
-- **Logs move as often as before,** about one a second on forty machines. Hosts take a core from a machine for some seconds, and a log is a seventh of its work.
+- **Logs move nearly twice as often as in 0.6.0,** about one a second on forty machines. Hosts take a core from a machine for some seconds, and a log is a seventh of its work.
 - **Standbys often take a hogged node's logs first,** after 400 ms of silence. Handing over adds to that, since it makes all its snapshots at once. The collector's pauses explain only 140 ms of it.
 - **Cold nodes differ by chance.** One that is a second behind still sheds to another that has just had a quiet moment.
 - **A node that has just started still doubles its logs,** and needs four windows for its share.

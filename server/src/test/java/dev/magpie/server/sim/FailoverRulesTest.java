@@ -508,7 +508,7 @@ class FailoverRulesTest {
             "false"),
         new Rule(
             "one stall is not crowding",
-            "Failover.anOwnerThatIsOnlySomewhatSlower",
+            "LateOwner.oneLongStall",
             COMPARISON,
             "backlog.hasStalledWithin(Load.OVER_MS)",
             "false"),

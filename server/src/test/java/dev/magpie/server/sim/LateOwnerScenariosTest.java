@@ -177,6 +177,17 @@ class LateOwnerScenariosTest {
     world.await("it has its share again", WINDOW_MS, () -> world.logsServedBy(slow) == before);
   }
 
+  /** The others stall too, but briefly, so that no standby takes it for a failure. */
+  @RepeatedTest(1)
+  void oneLongStallInMidWindowMovesNothing() {
+    Simulation world = withClients(24);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.groupsHang.lastFor(700));
+    world.ownerOf(Context.groupLog(0)).groupsHang.lastFor(1800);
+    assertOnTime(world, 1);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   /** A sender without watermarks makes every result wait for the whole grace. */
   @Test
   void logsAlsoReturnWhileEachResultTakesMostOfAWindow() {

@@ -148,11 +148,11 @@ final class Comparison {
   }
 
   /**
-   * Whether the next close will put it behind, and half of the others have the room for theirs. The
-   * close of few logs needs less.
+   * Whether the next close will put it behind, and half of the others have the room for theirs. If
+   * it has few logs and the load is mostly its neighbours', to give more away would change little.
    */
   boolean isCrowded(boolean hasFewLogs) {
-    return lastingLoad() >= crowdedFrom() + (hasFewLogs ? SLACK : 0)
+    return lastingLoad() >= crowdedFrom() + (hasFewLogs && hasNeighbours() ? SLACK : 0)
         && !backlog.hasStalledWithin(Load.OVER_MS)
         && reports.holdsForHalf(this::isRoomier);
   }

@@ -4,6 +4,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.placement.Processors.Load;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -182,8 +183,8 @@ public final class LogLimit {
   private boolean isCalm() {
     long windowMs = context.layout().windowMs();
     double intoWindow = (double) Math.floorMod(context.timeMs(), windowMs) / windowMs;
-    return intoWindow >= CALM_FROM
-        && intoWindow < CALM_UNTIL
+    // The load of shorter windows always holds a close.
+    return (windowMs <= Load.OVER_MS || (intoWindow >= CALM_FROM && intoWindow < CALM_UNTIL))
         && loop.nowMs() - judgedMs < windowMs
         && shedding.isKeepingUp()
         && comparison.isKeepingUp();

@@ -192,13 +192,13 @@ final class Shedding {
   }
 
   /**
-   * Half of its logs while it is behind, and otherwise two thirds. An heir first goes back to what
-   * it has carried, or each slow node would make several more. But if others have taken its
-   * processors, it is known how few will fit.
+   * Half of its logs while it is behind, and otherwise just under three quarters. An heir first
+   * goes back to what it has carried, or each slow node would make several more. But if others have
+   * taken its processors, it is known how few will fit.
    */
   private int toKeep(State found) {
     int fitting = Math.max(1, (int) (logs * comparison.fittingShare()));
-    int part = found == State.BEHIND ? logs / 2 : logs * 2 / 3;
+    int part = found == State.BEHIND ? logs / 2 : logs - logs / 4 - 1;
     return fitting < logs / 2 ? fitting : Math.max(part, logs > proven ? proven : 0);
   }
 

@@ -83,7 +83,6 @@ public final class Groups {
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
-  private volatile boolean shortOfRoom;
   private volatile Supplier<List<View>> views = List::of;
 
   /**
@@ -301,7 +300,6 @@ public final class Groups {
 
   /** While the node asks for longer intervals, its groups flush half as often. */
   public void setShortOfRoom(boolean isShort) {
-    shortOfRoom = isShort;
     forEachOwner(owner -> owner.setShortOfRoom(isShort));
   }
 
