@@ -46,7 +46,7 @@ At 7.5 M events a second both builds were seconds late without any reader, so th
 
 ## What it costs, and what is left
 
-- A reader got between 8% more and 23% less. On a node with two cores a replay now has one thread, where it had up to four. We did not measure an idle node.
+- A reader got between 8% more and 23% less. On a node with two cores a replay now has one thread, where it had up to four. On such a node without load, 20 million events still took 7.8 to 8.0 s as CSV and 3.4 to 4.1 s in binary, where 0.6.0 took 6.6 to 9.3 and 4.1 to 4.4, in three tries each.
 - A node with a reader still shows as 100% busy.
 - A range keeps its borrowed memory while it waits, as a query does, until the groups recall it. `MemoryScenariosTest.aLoanIsRecalled...` then failed in its set-up, which took all memory at a moment when a simulated reader had some. It now waits until none is lent.
 - A step is not interrupted. The last fold of a long range can take a few hundred milliseconds, on one thread.
