@@ -81,6 +81,7 @@ Ten one-core nodes had 64 groups and 8 M events a second, on a busy host. Hogs t
 | Room is also judged in mid-window | 0.51, 0.60, 0.65, 0.70, 0.78, 0.89 | 40 |
 
 Four nodes that each give seven logs away, and two that take them back, need about that many moves.
+With the final code, ten such nodes had 3 M events a second, and a quota that leaves 0.4 came to one node and then to another. Each shed within 2.3 s, seven results took 0.37 to 0.66 s, and five logs moved.
 Eight nodes at 9 M events a second have no room for such hogs: the first version took up to 5.0 s there, and the old code 7.8 s.
 
 ## On forty machines

@@ -68,6 +68,8 @@ public final class LogLimit {
   private int doublings;
   private long cutMs = Long.MIN_VALUE / 2;
   private long judgedMs;
+  // Between the last two results.
+  private boolean keptUp;
   // Whether it has got a fair share of a processor, when it tried after the last result.
   private boolean isFast;
 
@@ -182,17 +184,18 @@ public final class LogLimit {
   /** Whether results come, this node keeps up, and its load is that of a window's middle. */
   private boolean isCalm() {
     long windowMs = context.layout().windowMs();
+    long sinceResultMs = loop.nowMs() - judgedMs;
     double intoWindow = (double) Math.floorMod(context.timeMs(), windowMs) / windowMs;
     // The load of shorter windows always holds a close.
-    return (windowMs <= Load.OVER_MS || (intoWindow >= CALM_FROM && intoWindow < CALM_UNTIL))
-        && loop.nowMs() - judgedMs < windowMs
-        && shedding.isKeepingUp()
-        && comparison.isKeepingUp();
+    boolean isMiddle =
+        windowMs <= Load.OVER_MS || (intoWindow >= CALM_FROM && intoWindow < CALM_UNTIL);
+    boolean keepsUp = sinceResultMs < Load.OVER_MS ? keptUp : comparison.isKeepingUp();
+    return isMiddle && sinceResultMs < windowMs && keepsUp && shedding.isKeepingUp();
   }
 
   private void endTrial(boolean ready, boolean steady) {
     judgedMs = loop.nowMs();
-    boolean keptUp = comparison.isKeepingUp();
+    keptUp = comparison.isKeepingUp();
     comparison.noteResult();
     if (keptUp && ready) {
       shedding.noteKeptUp();
