@@ -18,7 +18,7 @@ These are medians in ms, of one run each. 0.6.0 ran beside the last two, on the 
 | A lease, which lost | 0.9 | 2.1 | 7.8 | 23.6 | 18.8 | 19.3 |
 | A vote beside the read, with no pause | 2.5 | 4.1 | 5.8 | 22.9 | 13.6 | 16.0 |
 
-So the pause was nearly all of it, and a vote takes 2 to 3 ms. All but the first row have the objective [ask the owners](asking-owners-for-late-events.md), which is most of its further 7 ms. Back to back it waits for the 20 ms between two reads of the definitions, as in 0.6.0.
+So the pause was nearly all of it, and a vote takes 2 to 3 ms. All but the first row have the objective [ask the owners](asking-owners-for-late-events.md), which is probably most of its further 7 ms. Back to back it waits for the 20 ms between two reads of the definitions, as in 0.6.0.
 
 ## The options
 
@@ -32,9 +32,16 @@ So the pause was nearly all of it, and a vote takes 2 to 3 ms. All but the first
 ## A wrong guess
 
 I took the slow reads for the vote's alone. In the last row's run and in one with windows of 1 s, four of the six series with 1.5 s between their reads took 490 to 500 ms. They had fallen into step with the windows' ends, when readers [give way to the result](../../../docs/design/overload.md#readers), and a cached answer still needs the newest summary for its late events.
-A range's first few such reads no longer wait. `LateRangesTest.aKnownAnswerIsCheckedAgainstNewWindowsWithoutWaitingForATurn` shows it.
+A range's first few such reads no longer wait. `LateRangesTest.aKnownAnswerIsCheckedAgainstNewWindowsWithoutWaitingForATurn` shows it. A last run with that change, and windows of 1 s, had no read over 41 ms:
+
+| | Rollup of 40: back to back | 50 ms apart | 1.5 s apart | Objective: back to back | 50 ms apart | 1.5 s apart |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 0.6 | 1.7 | 3.7 | 22.7 | 7.0 | 8.5 |
+| Now | 2.6 | 5.1 | 6.9 | 25.7 | 18.5 | 22.8 |
+
+A rollup of one window took 3.4, 8.0 and 5.5 ms, against 0.9, 2.1 and 4.8.
 
 ## What stands in the way
 
-The vote, which is the 2 ms between the first row and the last. A reader that never pauses now keeps its node voting all the time, about 400 times a second where it was 45. What that costs the voters under load was not measured.
+The vote, which is the 2 to 3 ms between 0.6.0 and now. A reader that never pauses now keeps its node voting all the time, about 400 times a second where it was 45. What that costs the voters under load was not measured.
 From a window's end until its result, a read also has the publisher confirm the latest window, with 10 ms between two. With windows of 200 ms, where that is always so, a rollup took 14 ms back to back even with the lease.

@@ -14,7 +14,7 @@ A verdict [asks the groups' owners](../../../decisions/history/asking-owners-for
 
 ## Cost
 
-One new request between nodes, in format 12, and [about 7 ms](../../../decisions/history/reading-speed.md) for each verdict on three local nodes. While a group has no owner for over 2.5 s, verdicts that may include its sources are `unproven`, where they were decided until its first partial result.
+One new request between nodes, in format 12, and time: on three local nodes a verdict takes [7 to 14 ms more](../../../decisions/history/reading-speed.md) than in 0.6.0, with the vote on a restore. While a group has no owner for over 2.5 s, verdicts that may include its sources are `unproven`, where they were decided until its first partial result.
 
 ## Tests
 
