@@ -1,11 +1,12 @@
 # A restart of all, traced again
 
-Status: a measurement. The worst result takes 11.2 s, against 12.1 in 0.6.0. The goal of 7 s is missed, and even C1 alone takes 9.7 s.
+Status: a measurement. The worst result takes 9.3 to 11.9 s, against 12.1 to 13.0 in 0.6.0. The goal of 7 s is missed, and even C1 alone took 9.7 s.
 
 ## The trace
 
 Five nodes of two cores took 3 M events a second from 6,000 sources, on a quiet EPYC. They were killed, and started 5 s later as a window ended. They had [a paced JIT](../operations/pacing-the-jit.md), and [began no trial of a list](../ingest/first-lists.md).
 This run, under `load` and with its steps logged, took 11.9 s. One with checked answers took 11.2 s, and redated nothing.
+Later, in turn with 0.6.0 and with the release's other changes, it took 9.3 and 11.4 s against 13.0 on a quiet host. On a busy one it took 16.0 s against 13.6 and 30.7.
 
 | Until, s | What happens | Cores in use, of ten | Compilers | Sockets | With C1 alone, until |
 |--:|---|--:|--:|--:|--:|
@@ -35,6 +36,6 @@ The last batches that four of six sampled groups waited for had been made at 7.1
 
 So 7 s would need the backlog and the close within two seconds of serving, where C1 alone takes 4.7. These were not tried:
 
-- Keep even the hot loops from C2 until the first result. By the last column, that is worth at most two seconds.
+- Keep even the hot loops from C2 until the first result. By the last column, that was worth about two seconds.
 - Put off the check of the stored copies, which takes 0.2 to 0.3 of a core on each node during the replay. It would lengthen the time in which no copy is known to be whole.
 - Accept the waiting connections during the election, and hold only their greetings.

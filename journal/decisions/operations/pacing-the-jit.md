@@ -105,6 +105,7 @@ So work has moved from the first half minute into the second, and that includes 
 
 Five nodes of two cores at 12 M/s then took 0.190 to 0.204 CPU-seconds for a million events in seconds 60 to 90, against 0.175 to 0.191 for 0.6.0. That includes the release's other changes. On forty machines the groups' threads took the same as 0.6.0's from a minute after the load began, and C1 took about 1% of a node's time more.
 Two changes followed. A group whose closes are prompt makes [its better list](../ingest/first-lists.md) at once. And the launcher lowers C2's threshold from 5,000 calls to 3,000, since parking had put each method 2,048 calls later.
+With both, a single node of two cores at 2.5 M/s ran beside one without any of this entry's changes, once. It took 0.678 cores against 0.543 in the first half minute, then 0.361 against 0.350, and then 0.320 against 0.316. So a node that has room pays about three CPU-seconds more, once, counting the shorter warm-up. What each of the two gains alone was not measured, and the cold runs above are from before them.
 
 A start got no slower: 4.6 s against 5.1. The pacer wakes five or ten times a second.
 
