@@ -90,5 +90,5 @@ I also broke amounts that name no unit, since their empty text got the number of
 
 - **Labels in few combinations cost 20 to 30 ns more than in 0.6.0,** which is 4 to 6% of a node. That release made one increment for a tuple, and this makes one for each label. A table of tuples in front would, by the figures above, win half of that back, and lose it again in small groups when it is spread over the labels. It was not built.
 - **The declared lane has one thread on a two-core node.** At 915 ns, the goal's fullest node needs 0.7 of it, and that thread also rests during each close. A node waits for the others before it begins the next window, too. Twice the goal's load or views would fall behind.
-- **A request id takes 600 ns on the owner's thread.** Its profile is flat: each tuple is copied out, parsed, and has four texts hashed. That was not run on a cluster at full rate.
+- **A request id takes 600 ns on the owner's thread.** Its profile is flat: each tuple is copied out, parsed, and has four texts hashed. **With one, the goal is missed.** In the only run at full rate, the three nodes saved 748,000 of 1.8 M events a second, the owners took 2,050 ns, results up to 7.3 s, and objectives fell a minute behind. The load average was 87, so other work may have had the nodes' cores, and the load may have been the limit too. Afterwards no answer lacked a window. One of the fifteen came from a scan, since its view had not caught up when it was asked.
 - **[A narrow declared view still waits for the wide ones,](../../bugs/open/narrow-view-waits-for-wide.md)** which under the goal's views is up to 12 s.
