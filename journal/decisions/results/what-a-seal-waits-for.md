@@ -57,6 +57,8 @@ The largest step was then from the last part to the root: 41 to 121 ms in eight 
 - **Large parts fold on several threads,** the counts on one and the regions in slices. Sixteen parts took 16 ms of CPU in a small benchmark, in seven pieces of at most 4 ms. We first split off only the counts, which proved to be a fifth.
 - **The publisher no longer keeps its receipts back until the result.** Its silence ran out just as the parts came in. That is read from its threads' samples, and the gain was not measured.
 
+A second cluster had those two changes, and far busier hosts. The root's fold and ranking took 23 ms at the median of its 18 windows, against 42 with 0.6.0. **No result came within 0.5 s there:** the best took 0.77 s and the worst 18.9, where 0.6.0 took 1.1 to 12.2. In the bad windows the last machines closed seconds after the median one, which nothing here addresses.
+
 ## What lost
 
 **Cutting batches sooner, so that the last ones are small.** They hold a third of a second's events, which looked like the first thing to fix. [A model](what-a-seal-waits-for/Fleet.java) ran [variants](what-a-seal-waits-for/earlier-cuts.patch) of the real `Rhythm` against one machine, with costs that were fitted to the forty: 140 µs a batch, 215 ns an event, and 2.5 cores.
