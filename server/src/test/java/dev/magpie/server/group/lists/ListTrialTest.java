@@ -1,6 +1,7 @@
 package dev.magpie.server.group.lists;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
@@ -58,8 +59,9 @@ class ListTrialTest {
     }
     assertThat(has(tested, "a-7")).isTrue();
 
-    audience.noteTrial(tested.worth(BATCH_EVENTS), BATCH_EVENTS, trial.isRough());
-    audience.use(tested.list);
+    Coverage rough = requireNonNull(tested);
+    audience.noteTrial(rough.worth(BATCH_EVENTS), BATCH_EVENTS, trial.isRough());
+    audience.use(rough.list);
     assertThat(windowsUntilATrial(batch)).isEqualTo(SETTLING_WINDOWS);
   }
 
