@@ -108,8 +108,21 @@ Two thirds of the sheds were for crowding, mostly at 67 to 75% busy. Were they n
 So four of five such sheds are in vain, and nothing that we measured tells which. But a window has about three such machines, so without shedding every other result would wait for one. **The tail is bought with moves:** 0.6.0 made 117 in its run, and the faults need about 55.
 A node with seven logs now gives two away for crowding, and not three. That should bring it from 69 to 60% busy, by an estimate of 4.5 points for a log.
 
+## On forty machines without room
+
+A second cluster had slower machines and busier hosts, and a mean server had 1.3 to 1.7 of its four cores idle. It ran with the changes above. This is again one run of each build.
+
+| | Results within 1 s, of 18 | The middle one | The worst | Moves | Sheds |
+|---|--:|--:|--:|--:|--:|
+| 0.6.0 | 0 | 7.2 s | 12.2 s | 244 | 80 |
+| This | 5 | 2.9 s | **18.9 s** | 325 | 112 |
+
+Four results in a row took 13 to 19 s, from the loss of a machine's power on, and that is worse than 0.6.0. The nodes now knew that they were behind, and had nowhere to go: 16 to 18 of the 40 had a limit, and the typical other node was 75 to 80% busy.
+The machine that was last in two of those windows had just lifted its limit, with two logs. Thirteen seconds later it had nine, and could then give away only one at a time.
+
 ## What stands in the way
 
+- **Shedding does not stop when the cluster has no room.** Each limit fills the other nodes, which then shed too. Three things were not tried: a bound on what all nodes together may give away, letting a node with a limit take logs while it has room, and bounding an heir by its own measured room and not by the mean.
 - **A hog needs two seconds to show, and a move one more.** One that begins in a window's last three seconds still delays that result.
 - **Logs move nearly twice as often as in 0.6.0,** about one a second on forty machines. Hosts take a core from a machine for some seconds, and a log is a seventh of its work.
 - **Standbys often take a hogged node's logs first,** after 400 ms of silence. Handing over adds to that, since it makes all its snapshots at once. The collector's pauses explain only 140 ms of it.
