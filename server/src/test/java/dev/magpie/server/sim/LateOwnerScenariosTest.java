@@ -159,6 +159,22 @@ class LateOwnerScenariosTest {
     assertThat(world.ownerOf(Context.RESULTS_LOG)).isEqualTo(slow);
   }
 
+  /** Asking for longer intervals is no sign of a backlog, and the next results need no move. */
+  @Test
+  void aPublisherThatIsShortOfRoomKeepsItsLogsAfterOneLateClose() {
+    Simulation world = loaded(18, 5, 16);
+    Host slow = world.ownerOf(Context.RESULTS_LOG);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.groupBytesPerMs = 0);
+    world.hosts.forEach(host -> requireNonNull(host.core()).groups().setShortOfRoom(true));
+    world.scheduler.runFor(WINDOW_MS / 2);
+    slow.logDelayMs = 900;
+    slow.slowLogs.lastFor(500);
+    world.scheduler.runFor(WINDOW_MS / 4);
+    assertOnTime(world, 3);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   /** No batch waits for long until the close, which would then take over a second. */
   @RepeatedTest(1)
   void aNearlyFullMachineGivesLogsUpBeforeTheCloseAndTakesThemBackAtOnce() {

@@ -139,16 +139,17 @@ class SuspectScenariosTest {
         .extracting(Change::kind)
         .containsExactly(Change.REGION_SILENT, Change.SOURCES_SILENT);
     restartAll(fleet.world);
-    assertThat(Scenario.resultsWithin(fleet.world, 20 * WINDOW_MS))
-        .isNotEmpty()
-        .map(Model.Published::result)
-        .allSatisfy(
-            result -> {
-              assertThat(result.changes())
-                  .usingRecursiveFieldByFieldElementComparatorIgnoringFields("window")
-                  .isEqualTo(before);
-              assertThat(result.changes()).extracting(Change::window).doesNotContainNull();
-            });
+    List<Model.Published> after = Scenario.resultsWithin(fleet.world, 20 * WINDOW_MS);
+    assertThat(after).isNotEmpty();
+    List<Change> expected = before;
+    for (Model.Published published : after) {
+      WindowResult result = published.result();
+      // A window that may lack events repeats the last figures.
+      if (result.complete() && !result.cutShort()) {
+        expected = before.stream().map(change -> change.withFiguresOf(result.window())).toList();
+      }
+      assertThat(result.changes()).isEqualTo(expected);
+    }
     assertThat(last(fleet.sendFor(4)).changes()).isEmpty();
   }
 
