@@ -11,12 +11,18 @@ The guide promises that events which were never sent can wait for any time, so t
 
 ## What would narrow it
 
-Neither was built, and nobody else has checked this argument.
+Neither was built.
 
 | Option | What it costs |
 |---|---|
 | Number each file when it is written, so that a copy within a day is a retry | A group remembers 1,024 numbers of a session, and an outage leaves thousands of files, which several heirs send in any order. With a session for each file, the cluster would keep up to 40 new sessions a second for each process, for a day. It changes all three clients and the rule for retries. |
 | Note the file's inode in it, and refuse one whose inode has changed | It misses snapshots, and drops the events of a spool that was moved to another disk. |
+
+## A second opinion
+
+A reviewer who did not write the changes tried to break the argument by reading, and could not. Numbers and ranges shorten the record but do not bound it: any subset of the files that were ever written may have been drained, so the cluster needs a bit for each.
+
+But it rules out only a complete fix. The test puts a plain copy back at once, and the argument says nothing against fixing that case, or any copy that comes back within a day. The first option above would. Its cost may be lower than stated, since a record of ranges for each writing process needs no session for each file. So for recent copies a fix is left to try, and none has been tried.
 
 ## Test
 
