@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Machines that answer every heartbeat, but cannot keep up. Each is about two fifths full when it
@@ -191,6 +192,25 @@ class LateOwnerScenariosTest {
     assertThat(world.metadata.claims()).as("while it is slow").isEqualTo(claims);
     slow.groupBytesPerMs = 40;
     world.await("it has its share again", WINDOW_MS, () -> world.logsServedBy(slow) == before);
+  }
+
+  /** Two of four have just given logs to the other two, and then the slowness passes to those. */
+  @Test
+  @ExpectedToFail(value = "a node with a limit takes no log", withExceptions = AssertionError.class)
+  void nodesThatHaveJustShedAndHaveRoomAgainRelieveOthers() {
+    Simulation world = loaded(25, 4, 16);
+    long usual = world.hosts.get(0).groupBytesPerMs;
+    List<Host> first = world.hosts.subList(0, 2);
+    first.forEach(host -> host.groupBytesPerMs = usual / 4);
+    world.scheduler.runFor(WINDOW_MS / 2 - 1000);
+    if (!first.stream().allMatch(host -> memberOf(world, host).mostLogs() != null)) {
+      throw new IllegalStateException("the first two have not shed");
+    }
+    int kept = first.stream().mapToInt(world::logsServedBy).sum();
+
+    world.hosts.forEach(host -> host.groupBytesPerMs = first.contains(host) ? usual : usual / 2);
+    world.scheduler.runFor(WINDOW_MS);
+    assertThat(first.stream().mapToInt(world::logsServedBy).sum()).isGreaterThan(kept);
   }
 
   /** The others stall too, but briefly, so that no standby takes it for a failure. */
