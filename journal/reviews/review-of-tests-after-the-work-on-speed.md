@@ -2,7 +2,7 @@
 
 Status: done. Two scenarios had been eased and were repaired. One demand is gone, and two checks are still weaker than before.
 
-A reviewer who did not write the changes read every removed or changed line of the tests, judges, models and checking scripts from 4fae7345 to 4bd779b5.
+A reviewer who did not write the changes read every removed or changed line of the tests, judges, models and checking scripts from 4fae7345 to 720475e1.
 Only `SuspectScenariosTest` and the one scenario that was put back were run to their end, and they passed. A run of all of `LateOwnerScenariosTest` was cut off at the reviewer's own limit of 200 s. All other verdicts come from reading.
 
 ## Eased, and repaired
@@ -35,7 +35,7 @@ Only `SuspectScenariosTest` and the one scenario that was put back were run to t
 | `StandbyTest`, `CopySetsTest`, `NewOwnersTest`, `FollowerTest`, `BinaryTest`, `ServedApi`, `MemoryBackend`, `MemoryCluster`, `ArchiveRig` | New signatures, stubs and helpers, with the same assertions. |
 | `BacklogTest`, `BaselineTest` | As strict. They cut the same number of bytes off the previous format, which is now asked for by name. |
 | `WindowRecorderTest`, `LoggedListsTest`, `ViewSummariesTest`, `LateEventsIT` | Stricter. The old cases stay. |
-| `HiddenLateScenariosTest`, `ViewLagScenariosTest`, `AnswerPropertiesTest`, `MarkedWindowsTest` | Stricter. Each has lost a mark of expected failure, and that test's body is the same. The three new marks, one in the first of these and two in `SpoolRulesIT`, are all on new tests. |
+| `HiddenLateScenariosTest`, `ViewLagScenariosTest`, `AnswerPropertiesTest`, `MarkedWindowsTest` | Stricter. Each has lost a mark of expected failure, and that test's body is the same. The four new marks, one in the first of these, one in `LateOwnerScenariosTest` and two in `SpoolRulesIT`, are all on new tests. |
 | `SpoolRulesIT.theFirstGreetingCorrects...` | Stricter, since it also demands a batch from memory. It has three rounds for that, but a wrong date fails in any round. The tolerance grows with the time of all rounds, against a clock that is an hour off. |
 | `OpenTelemetryIT.anInnerSpanIsDoubtful...` | As strict. It repeats the flush, but exactly three and then five spans must have been exported with success. |
 | `RestoreNoticeTest` | It came and went with the lease, and is not in 4fae7345. |
