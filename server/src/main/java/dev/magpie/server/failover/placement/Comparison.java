@@ -183,8 +183,7 @@ final class Comparison {
         .ofOthers()
         .filter(
             one ->
-                one.report().takes()
-                    && one.report().busyPercent() < mostBusy
+                one.report().takesAndIsBelow(mostBusy)
                     && ((backlogMs >= BEHIND_MS && isPrompt(one, backlogMs)) || isRoomier(one)))
         .sorted(Comparator.comparing(one -> one.report().busyPercent()))
         .map(Heard::node)

@@ -44,6 +44,11 @@ final class Reports {
     long busyPercent() {
       return 100 - idlePercent;
     }
+
+    /** Only a node of 0.6 takes logs and states no idle time, so its word must do. */
+    boolean takesAndIsBelow(long busyPercent) {
+      return takes && (idlePercent == 0 || busyPercent() < busyPercent);
+    }
   }
 
   record Heard(Member node, Report report, long askedMs, long answeredMs) {}
