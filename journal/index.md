@@ -27,24 +27,28 @@
 
 ## decisions/failover
 
-- [A move costs its senders little, and goes where there is room](decisions/failover/cheap-moves.md): in force. Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. Heirs have a bound again.
-- [Cold starts](decisions/failover/cold-starts.md): in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes.
+- [A move costs its senders little, and goes where there is room](decisions/failover/cheap-moves.md): in force, but the probes have gone. Any node can earn a group's whole credit, and a late node's logs go to the roomiest nodes on the ring. Heirs have a bound again.
+- [Cold starts](decisions/failover/cold-starts.md): in force. The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes. Later: the JIT is paced, and the warm-up goes on through an election.
 - [Where the time goes after a crash of all nodes](decisions/failover/crash-of-all.md): in force. Journals are now replayed during the election. Most of the rest is cold code and the backlog. Later: senders wait until the groups serve.
 - [What a node may do when there are a thousand](decisions/failover/crowds.md): in force. Use trees worked out from the view, and pause longer as the cluster grows.
 - [Warming up a first takeover](decisions/failover/first-takeover.md): partly overturned. Nodes still rehearse a fence. Following replaced the rehearsed replay, and the voters' leader is no longer the first heir.
 - [The first standby follows the log](decisions/failover/follow-by-default.md): overturned. The first standby followed its own copy all the time. It now holds a snapshot near a window's end.
-- [Late heirs must not start a cascade](decisions/failover/late-heirs.md): in force. An heir that turns late goes back to what it has carried, no heir takes logs without bound, and a roll-over does not spoil a snapshot.
-- [Work follows capacity](decisions/failover/late-owners.md): in force, but the choice of heirs, four rules against a cascade and the division of credit have changed. A node that finds itself late gives half of its logs away, and earns them back one window at a time.
-- [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs.
+- [A node knows its backlog and its room](decisions/failover/knowing-the-backlog.md): in force. A node gives logs away when its batches are older than others', or when its processors have no room for the next close. It takes back all that fit, in one step.
+- [Late heirs must not start a cascade](decisions/failover/late-heirs.md): in force, but late parts are no longer a signal. An heir that turns late goes back to what it has carried, no heir takes logs without bound, and a roll-over does not spoil a snapshot. The bound on an heir is now one log above the mean.
+- [Work follows capacity](decisions/failover/late-owners.md): overturned. Probes and late parts told a node that it was late, and it earned logs back one window at a time. Later: it measures its backlog and its load.
+- [One failure detector](decisions/failover/one-detector.md): in force. An owner is judged against its standby, and the voters' leader owns no logs. Later: among many nodes the owner states its delays.
+- [One log for each heir](decisions/failover/one-log-for-each-heir.md): in force. As many machines stand by for an owner as it has logs. Heirs end at most one log above the mean, rounded up. Logs still churn, since late nodes shed often.
 - [All periodic tasks tick together](decisions/failover/one-tick.md): in force. All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores.
+- [An owner states what delay to expect of it](decisions/failover/owners-state-their-delays.md): in force, among more than ten nodes. Faults are noticed a little sooner than in 0.6.0, with fewer wrong takeovers. A machine that really stalls often is still borne for long.
 - [Sharing by machine, and not outgrowing the groups](decisions/failover/placing-by-machine.md): in force. Share by machine. `setup` chooses the groups, and `status` warns.
 - [A fence waits mostly for the voters](decisions/failover/quick-fence.md): in force. It was measured with a benchmark on one host, and not yet on a cluster.
 - [A takeover, step by step](decisions/failover/quick-takeover.md): in force. Each step was shortened by its trace. The goals of 0.6 s at 3 M events/s, 0.7 s at 12 M and 1 s at 20 M are missed in the worst fault, which is mostly the first.
+- [A restart of all, traced again](decisions/failover/restart-of-all-again.md): a measurement. The worst result takes 9.3 to 11.9 s, against 12.1 to 13.0 in 0.6.0. The goal of 7 s is missed, and even C1 alone took 9.7 s.
 - [The slowest machine set the limit](decisions/failover/slow-machines.md): overturned. The slowest set the limit, so busy machines got a handicap. Later: A node gives logs away when it is late.
 - [Snapshots that were not there](decisions/failover/snapshots-that-were-not-there.md): in force. Standbys borrow unused memory and follow from their snapshots. The worst fault at 12 M events/s fell from 1.9 to 2.6 s to 0.79 to 0.95. The goal of 0.7 s is missed.
 - [A standby begins with a snapshot](decisions/failover/snapshots.md): in force, but the standby now follows from its snapshot, which it fetches about two seconds before a window's end. The heir of a planned move begins with one too.
 - [When a standby replays](decisions/failover/standbys.md): overturned. The first standby now follows the log. Before that it began at 0.3 s of silence, and One detector replaced the other rules.
-- [A restarted cluster serves its groups before it takes its senders](decisions/failover/start-gate.md): in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed.
+- [A restarted cluster serves its groups before it takes its senders](decisions/failover/start-gate.md): in force. It takes three seconds off a restart of all. The goals of 8 s, and of half the compilers' time, are missed. Later: profiling can be put off after all, and a new trace.
 - [Who takes over, and when](decisions/failover/takeover.md): partly overturned. A standby, after 0.6 s of silence that a witness confirms. Later: It now replays before it claims, and the clock has new rules.
 - [Four trials before the redesign](decisions/failover/trials.md): in force. Save CPU first, and then make takeovers cheap. Raft costs more, and loses data to an old disk.
 - [A thousand nodes were slow because they woke so often](decisions/failover/wake-ups.md): in force. They woke too often. Beyond 128 members the beat is 50 ms.
@@ -55,35 +59,43 @@
 
 - [The archive's beginning, gaps, memory and check](decisions/history/archive-from-facts.md): in force. An archive begins by the events that the groups keep, a gap needs a node's 410, windows and files lie on disk, and the check decodes every row.
 - [The archive](decisions/history/archive.md): partly overturned. A file is named by its group and first window and written only if absent, so no two files ever overlap. Later: gaps, the beginning, memory and the check and the client for S3 have changed.
+- [A verdict asks the owners for late events that no result shows yet](decisions/history/asking-owners-for-late-events.md): in force from format 12. `UnpublishedWindows` asks, and `UnpublishedLate` answers.
 - [A backup compares what it has with what the cluster has](decisions/history/backup-by-comparing.md): in force. By the windows that its files cover, held against what the cluster has.
 - [Backups in a bucket](decisions/history/backup-to-s3.md): in force. A bucket holds the same files as a folder. The manifest is replaced by a conditional write, in place of a lock. Later: a name that was dropped is never used again.
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
 - [Breakdowns and objectives: a view first, and else a scan](decisions/history/breakdowns.md): partly overturned. A range's gaps and late events come from its own summaries, its counts from a view or a scan, and a verdict from both. Later: Verdicts go by each request's own time, and the best source answers.
-- [A range's doubt is worked out once](decisions/history/doubt-once.md): in force. `RangeDoubt` makes the facts of a range and of each step, and `RangeFacts` turns counts into bounds.
+- [A range's doubt is worked out once](decisions/history/doubt-once.md): in force, and a verdict also asks the owners. `RangeDoubt` makes the facts of a range and of each step, and `RangeFacts` turns counts into bounds.
 - [The publisher reads what a partial result left out](decisions/history/examining-partial-windows.md): in force. Once a missing group is back, the number and span of its late events go into one record at the voters.
 - [An hour is read back before its windows expire](decisions/history/history-before-expiry.md): in force. Once its hour has been read back from the history, and stored again if it lacked windows.
 - [A year of history](decisions/history/history.md): partly overturned. A log of UTC hours and four longer periods, which expires 370 days after the results. Later: An hour can now be stored again.
 - [Late events in ranges](decisions/history/late-events.md): partly overturned. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time. Later: The doubt is worked out once, and covers more.
+- [A group that is away owes its views, and readers add them later](decisions/history/late-view-parts.md): in force.
 - [What a cluster knows of its past travels with its backup](decisions/history/past-travels.md): in force. The manifest has the marks and the lost first windows of the cluster's own restore, and the next restore joins them to its own.
-- [Queries over the saved events](decisions/history/queries.md): in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index.
+- [Queries over the saved events](decisions/history/queries.md): in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index. Later: scans also give way to saving.
+- [Readers get the time that saving leaves](decisions/history/readers-give-way.md): in force. No step of a replay, a query or a range begins during a close, or while the threads that save are slow to give a turn. Readers always keep a tenth of the time.
+- [A cached range costs one vote](decisions/history/reading-speed.md): in force. `RangeReads.besideALook` asks the voters for a restore while it reads.
 - [A restore takes summaries that were made with other shards](decisions/history/restore-with-other-shards.md): in force.
 - [What the retention counts](decisions/history/retention.md): in force. Time served since a window was sealed and published, as stamped in the log.
 - [Rollups](decisions/history/rollup.md): partly overturned. Keep each window's root, and fold aligned blocks of 8. Later: Late events can change a range.
 - [Calls to S3](decisions/history/s3-calls.md): in force. The SDK's Apache client makes them, and one loop of our own tries them again.
+- [Views count in columns of numbers, and wide ones leave the owner at once](decisions/history/views-in-columns.md): in force. Results and objectives meet their goals under the goal's views. Labels in few combinations still cost more than in 0.6.0.
 - [Views in the server: asked for after the result, and never logged](decisions/history/views-in-the-server.md): in force, but for the one fold, its patience and its budget, which two lanes have replaced. The publisher's question names the views, an owner's recorder is only a cache, and nothing happens before the first label.
-- [Views without gaps: two lanes, no timer, and tables that bound themselves](decisions/history/views-without-gaps.md): in force. A view may be late or wide, but lacks a window only for a fact in a log.
+- [Views without gaps: two lanes, no timer, and tables that bound themselves](decisions/history/views-without-gaps.md): in force. A view may be late or wide, but lacks a window only for a fact in a log. Later: a group that is away holds up no other, and the recorder counts in columns.
 
 ## decisions/ingest
 
+- [A second group for a client's new batches](decisions/ingest/a-second-group.md): built as a prototype, and not adopted. Beside slow machines it gave earlier results than moving logs, in one scenario with one run each. But it changes what a source is to the summaries, serves only one kind of sender, and cannot replace takeovers.
 - [Clients aim at every other flush](decisions/ingest/aiming-at-the-beat.md): in force. The Java client sends 15 ms ahead of a beat of 100 ms, and groups leave out the flush between. Its first version saved 6 to 12% of the CPU and 13% of the packets while nodes had room, and little on full ones.
-- [A node asks for longer intervals while it still has room](decisions/ingest/asking-in-time.md): in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Only its first version has run on real machines.
+- [A node asks for longer intervals while it still has room](decisions/ingest/asking-in-time.md): in force. It judges by its processors, and not by a late port. Clients return to their own interval towards a window's end, and keep quiet after it. Only its first version has run on real machines. Later: receipts do wait for the seal.
 - [One beat, fewer threads, and a rehearsal](decisions/ingest/beat-and-warm-up.md): partly overturned. One beat for the cluster, and a rehearsal at the start. Later: Large clusters beat more slowly, and real events end the rehearsal.
+- [Two costs that grew with a backlog](decisions/ingest/cheaper-backlog.md): in force. A line for credit is reviewed without a pass over it, and a wholly redated batch is not decoded for its receipt.
 - [Entries by columns](decisions/ingest/columns.md): partly overturned. An entry holds its events by field, and each merchant once. Later: Older data is now refused, and the columns are planes of bytes.
 - [What a batch costs, on both sides of the socket](decisions/ingest/cost-of-a-batch.md): in force. Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. Later: the client does aim at the beat.
 - [Fewer bytes and fewer wake-ups](decisions/ingest/cost.md): partly overturned. Zstandard, a 20 ms beat, and sockets in rounds. Later: Entries are now by columns, on one slower beat.
 - [A dictionary for each run of entries, and columns from the clients](decisions/ingest/dictionary.md): overturned. A bounded dictionary for each run of entries, and columns from the clients. Later: Clients encode against their group's list, and the log holds those bytes.
 - [How an event carries a flag](decisions/ingest/event-flags.md): in force. By a byte for each event, which a batch or an entry has only if one is set.
 - [Sharing a node fairly under overload](decisions/ingest/fair-shares.md): partly overturned. Whoever holds the most, by dynamic thresholds for tokens and sources. Later: Batches now wait for credit.
+- [A rough first list, and none at a takeover](decisions/ingest/first-lists.md): in force. The first list is made of 100,000 events. A list that is rough or inherited is put to a trial only after a prompt close, or else after two to four windows, and that trial samples evenly.
 - [Flow control by credit](decisions/ingest/flow-control.md): in force. Batches were refused and sent again. Now they wait in their sockets for credit, oldest window first.
 - [Form 6: an event is encoded once](decisions/ingest/form-6.md): in force. Clients send Rice codes and ranks in a list, in their own order, at 4.8 bytes an event. A node checks and decodes them in 8 ns.
 - [Bounding the heap, and results of any size](decisions/ingest/heap-shares.md): in force. Shares of the heap, a charge for each batch, leases for replays, and chunks.
@@ -93,7 +105,7 @@
 - [Labels and amounts: the way in and the way back](decisions/ingest/labels.md): in force. Every way in takes them, and a bad one never costs its event. Three listed labels in 2,000 combinations cost 1.0 byte.
 - [The log holds what the client sent](decisions/ingest/log-what-came.md): in force. An entry holds each batch's events in form 6, as they came. Lists are logged again with each window, and a batch with an unknown list is withdrawn.
 - [A log for each shard, for each node, or for 16 shards](decisions/ingest/logs-and-groups.md): in force. 16: no dearer than 4, and quicker to take over.
-- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes. Later: a short list needs less gain.
+- [Making and shipping lists of names](decisions/ingest/making-lists.md): in force. Each group makes a list from a sample of one token's events, tests it on later events, and senders earn its pieces with their own bytes. Later: a short list needs less gain. The first list is rough, and a new owner waits.
 - [The budgets of a node](decisions/ingest/memory-budgets.md): in force. Most have a budget. The sum fits a small node since readers borrow from the groups.
 - [The server's cost for each event](decisions/ingest/one-pass.md): partly overturned. Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. Later: Entries now share a dictionary.
 - [When processors run short](decisions/ingest/overload.md): partly overturned. Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. Later: Overload no longer moves logs.
@@ -116,6 +128,7 @@
 - [A lean archive](decisions/operations/lean-archive.md): in force. No RocksDB, but all that its pages link to.
 - [Callees that the compiler may not inline](decisions/operations/not-inlining.md): in force. The launcher names 29 patterns. C2 takes a sixth less in a node's first minute, and a fifth to a third less in the next half. The lasting cost is about 1% of a node's own threads, which is near the noise.
 - [Only the last release runs beside this one](decisions/operations/one-release-back.md): in force, and moved on by one release. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
+- [Pacing the JIT](decisions/operations/pacing-the-jit.md): in force. Methods wait in C1's code without a profile, and go on to C2 hottest first, as the node has room. Five cold nodes at 12 M/s are 1.8 to 5.6 s late instead of 5 to 18. The goals of 2 s and of 1% redated are missed.
 - [A node's resident memory, and what an idle node does](decisions/operations/resident-memory.md): in force. G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive.
 - [When a node is safe to stop](decisions/operations/safe-to-stop.md): in force. When a fresh status shows that every holder of data has caught up.
 - [Settings from the environment](decisions/operations/settings-from-the-environment.md): in force. A variable for each key, typed by the reader's question. Unknown ones only warn.
@@ -137,6 +150,7 @@
 - [A slow relay holds up no other part](decisions/results/slow-relays.md): in force. Soon after half of the parts have come, the root asks for the rest directly.
 - [Who is slow, and who is failing](decisions/results/suspects.md): in force. Two more counter tables and exact counts by source, by limits that each group's own entries state.
 - [A close without a burst](decisions/results/the-close.md): in force. Pool what is exact, cut counters before copying them, and fold busy regions just before the end.
+- [What a seal waits for](decisions/results/what-a-seal-waits-for.md): in force. It waits for the packets of the window's last batches. A crowded node now sends no notices and no receipts until it has made its parts, and folds them while their seals are written.
 
 ## decisions/security
 
@@ -155,7 +169,7 @@
 
 - [The way from an append to its being durable](decisions/storage/append-path.md): partly overturned. Mostly wake-ups. The beat is now 50 ms everywhere, and the writers share their sockets' thread. That halved it; the aim was a third. Later: Two changes that it dropped are now in.
 - [The log: BookKeeper's bookies, with our own writer](decisions/storage/choice-of-log.md): partly overturned. BookKeeper's bookies, with our own writer. Later: The files below its journal are now ours too.
-- [Copies and standbys on four fixed partners](decisions/storage/copy-sets.md): in force. The two on each side of its owner, on a ring in which zones take turns.
+- [Copies and standbys on four fixed partners](decisions/storage/copy-sets.md): in force. The two on each side of its owner, on a ring in which zones take turns. Later: an owner with more than four logs has more standbys, and each holds a copy.
 - [Draining a node](decisions/storage/draining.md): in force. When no manifest lists it, and each heeds the numbered drain.
 - [Leaving the external BookKeeper and ZooKeeper](decisions/storage/external-stores.md): partly overturned. No. Both lose data when their metadata goes back. `magpie migrate` moves a stopped cluster off them. Later: `migrate` is gone.
 - [A connection ends when one side has forgotten what it sent](decisions/storage/forgotten-bytes.md): in force. Each frame has a nonce, a chained checksum and an echo, so the connection ends.
@@ -245,7 +259,7 @@
 - [Where a batch and an idle node spend their time](measurements/a-batch-and-an-idle-node.md): a measurement. The kernel has over half of a batch, and an idle node's cost is spread over thirty threads. No single step gains much, so most of the planned ones were not built.
 - [Heap and direct memory over an hour](measurements/an-hours-soak.md): a measurement. On the two nodes that ran throughout, direct memory was level from minute 8, and the live heap within 11% of its mean from minute 18. One run of an hour cannot rule out a slow leak.
 - [A backlog while the cores were idle](measurements/backlog-with-idle-cores.md): a measurement. The shared disk, credit's limit and the cold start.
-- [No option makes the compilers cheaper for nothing](measurements/compilers.md): a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout. Later: a list of callees gains a little.
+- [No option makes the compilers cheaper for nothing](measurements/compilers.md): a measurement. None of nine did without a lasting cost. A restart of all is short of CPU throughout. Later: a list of callees gains a little. Pacing gains much more.
 - [What the fixes of 0.5.0 cost in speed](measurements/cost-of-the-fixes-0-5.md): a measurement. Results come about 0.02 s later, for a few percent more CPU.
 - [What the fixes cost](measurements/cost-of-the-fixes.md): a measurement. Nothing that shows on the servers, and about 9% of the senders' CPU.
 - [What the second round on cost gave](measurements/cost-results.md): a measurement. A third less server CPU, and a third fewer bytes.
@@ -254,6 +268,7 @@
 - [The first runs with faults on real machines](measurements/first-fault-runs.md): a measurement. It lost nothing in 105 faults, but a third of the takeovers were late.
 - [Magpie 0.2 beside Flink on Kafka](measurements/flink-beside-0-2.md): a measurement. Magpie kept three copies then. A later one is of 0.6.
 - [Magpie 0.6 beside Flink on Kafka](measurements/flink-beside-0-6.md): a measurement.
+- [Forty machines after the work on the tail](measurements/forty-after-the-work-on-the-tail.md): a measurement.
 - [Forty machines](measurements/forty-machines.md): a measurement. They held 50 M. Half of each machine went to the network's tunnels.
 - [Where the time goes on forty machines, when the senders have room](measurements/forty-with-light-senders.md): an early measurement of 0.6.0, from an outside study before the work on speed for 0.7.
 - [Half the CPU: where the bottleneck went](measurements/half-the-cpu.md): a measurement. From the client port to storage's wake-ups, and then evenly everywhere. The CPU fell to 0.5 to 0.6, and cold starts on slow hosts still fail.
@@ -310,7 +325,8 @@
 - [A third review of the changed tests, promises and proofs](reviews/review-of-later-tests-0-5.md): a review. Two tests had been eased, and were restored. One proof holds only for four machines.
 - [A review of the tests that 0.5 replaced](reviews/review-of-replaced-tests-0-5.md): a review. Most were. It names the others, and what was done about them.
 - [Review of the tests that 0.6 replaced](reviews/review-of-replaced-tests-0-6.md): a review. Three checks had been eased and several scenarios lost, and they are restored; five terms claimed more than is true; 0.5.0 reads the stored baseline rightly.
-- [A review of the tests that were replaced for the answers, the views and one takeover](reviews/review-of-replaced-tests-0-7.md): done, with four weaker checks that are still open. Someone who had written none of these read them against 2f110f7e. Only the audit's self-tests were run.
+- [A review of the tests that were replaced for the answers, the views and one takeover](reviews/review-of-replaced-tests-0-7.md): done. Someone who had written none of these read them against 2f110f7e, and found five weaker checks. A second reader has made those strict again, and read the rest.
+- [A review of the tests that changed with the work on speed](reviews/review-of-tests-after-the-work-on-speed.md): done. Two scenarios had been eased and were repaired. One demand is gone, and two checks are still weaker than before.
 - [A second reader's check of replaced tests and of the voters' proofs](reviews/review-of-tests-and-proofs-0-5.md): a review. Eight checks had been eased, and were tightened again. Several proofs leave a fix to try.
 - [Are the tests that changed with the closing rule as strict as before?](reviews/review-of-the-closing-rule-tests.md): a review. Most are, or a ruling covers them. Seven lost cases are back. The test of a longer grace is weaker, and hid that a deleted rule was needed.
 - [A fourth review of the changed tests](reviews/review-of-the-last-tests-0-5.md): a review. A few had been eased, and have their strict forms as expected failures. It lists the bugs that lack one.
@@ -1078,10 +1094,12 @@
 - [Two misdated batches in one window left every later objective unproven](bugs/0.7/answers/absurd-time-stretches-early-span.md)
 - [A breakdown's amounts had no room for late events, and only some had room in their counts](bugs/0.7/answers/amounts-omit-late-events.md)
 - [A backlog from an earlier period turned an objective's verdict, both ways](bugs/0.7/answers/backlog-turns-verdict.md)
+- [An objective's lower bounds dropped by events that it had not counted](bugs/0.7/answers/bounds-drop-by-uncounted-windows.md)
 - [A breakdown that began before its view ignored the view](bugs/0.7/answers/breakdown-ignores-view.md)
 - [`dated=event` left out a fast sender's events, and called the answer complete](bugs/0.7/answers/dated-query-omits-early-events.md)
 - [Early events in a partial window gave a false `met`](bugs/0.7/answers/early-events-in-partial-window.md)
 - [`complete_only` passed a view's answer that lacked five sixths of its events](bugs/0.7/answers/filtered-view-passes-with-late-events.md)
+- [A label's finding left out the events that a group had dropped](bugs/0.7/answers/finding-omits-dropped-events.md)
 - [A finding said that half of a window's requests had failed, when none had](bugs/0.7/answers/finding-states-old-figure.md)
 - [Queries called kept events expired once their results had expired](bugs/0.7/answers/kept-events-called-expired.md)
 - [An objective was `met` although its range had sampled spans, if they came late](bugs/0.7/answers/late-sampled-spans-leave-met.md)
@@ -1091,11 +1109,15 @@
 - [An objective was `met`, with exact bounds, although its late requests missed the target](bugs/0.7/answers/met-despite-late-failures.md)
 - [A day after an objective was set, its first hour dropped out](bugs/0.7/answers/objective-drops-first-hour.md)
 - [An objective that was set back to its old definition forgot its period](bugs/0.7/answers/objective-forgets-period.md)
+- [A breakdown listed windows as missing that another source had](bugs/0.7/answers/one-source-for-a-whole-range.md)
+- [Other sources' late events widened an objective on one source](bugs/0.7/answers/others-late-events-widen-objective.md)
 - [While the voters' leader was paused, a node judged an objective by its former target](bugs/0.7/answers/paused-voter-revives-target.md)
+- [A region's change repeated an earlier window's figure](bugs/0.7/answers/region-change-repeats-figure.md)
 - [A day in a merchant's report allowed thousands of bad requests that its summary ruled out](bugs/0.7/answers/report-row-too-wide.md)
 - [A series from a wide view gave 48 failures for 4,000, as an exact number](bugs/0.7/answers/series-hides-failures.md)
 - [A series with `where` listed shards as missing whose events it had counted](bugs/0.7/answers/series-lists-counted-shards.md)
 - [`magpie breakdown` printed a p99 of 1 ms for a true 5 s](bugs/0.7/answers/table-omits-bounds.md)
+- [A verdict left out late events whose window had no result yet](bugs/0.7/answers/verdict-omits-saved-late-events.md)
 - [A series from a view gave 200 failures for 100 requests, as an exact number](bugs/0.7/answers/view-series-hides-doubtful-spans.md)
 - [An older, wide view answered in place of the exact one](bugs/0.7/answers/wide-view-hides-exact-one.md)
 - [A node that woke from a pause called a missed objective `met`](bugs/0.7/answers/woken-node-says-met.md)
@@ -1140,9 +1162,17 @@
 - [A worker that stalled for five seconds lost spooled events](bugs/0.7/clients/stalled-worker-loses-its-files.md)
 - [`402.0` and `402` were two values of a label](bugs/0.7/clients/whole-float-splits-a-label.md)
 
+## bugs/0.7/failover
+
+- [A machine was seconds behind, and kept its logs](bugs/0.7/failover/behind-and-unaware.md)
+- [A dead machine's logs went to only three or four heirs](bugs/0.7/failover/heirs-get-too-much.md)
+- [During an upgrade, a slow new node gave no logs to nodes of 0.6.0](bugs/0.7/failover/no-taker-among-old-nodes.md)
+- [One rough machine slowed every takeover around it](bugs/0.7/failover/one-rough-machine-slows-takeovers.md)
+
 ## bugs/0.7/history
 
 - [A few readers of one breakdown ended a small node](bugs/0.7/history/breakdown-ends-small-node.md)
+- [One replay made its node late](bugs/0.7/history/replay-makes-node-late.md)
 - [One reader of a view's series ended a node](bugs/0.7/history/series-ends-node.md)
 
 ## bugs/0.7/ingest
@@ -1150,6 +1180,7 @@
 - [One source over 4,000 regions got 429 sooner than from 0.5.0](bugs/0.7/ingest/cells-charged-for-every-window.md)
 - [Three allowed batches ended small nodes](bugs/0.7/ingest/labels-end-small-nodes.md)
 - [One valid batch made its group begin 150 terms a minute](bugs/0.7/ingest/large-batch-ends-terms.md)
+- [A new owner spent half of its time on a list that it already had](bugs/0.7/ingest/new-owner-samples-its-backlog.md)
 - [What a node relayed for others had no share of its heap](bugs/0.7/ingest/relay-has-no-share.md)
 - [A sender could flag its events as sampled or doubtful spans](bugs/0.7/ingest/sender-sets-span-flags.md)
 - [A small standby fetched snapshots that it could not hold](bugs/0.7/ingest/standby-fetches-what-it-cannot-hold.md)
@@ -1179,6 +1210,7 @@
 - [A node with a smaller heap gave wider answers from views, or none](bugs/0.7/views/smaller-readers.md)
 - [After a minute's delay, views gave up that window and the later ones](bugs/0.7/views/timer-gives-windows-up.md)
 - [Events without any of a view's keys took one of its rows](bugs/0.7/views/unlabelled-events-take-a-row.md)
+- [Later windows' views waited for a group that stayed away](bugs/0.7/views/views-wait-for-absent-group.md)
 - [Wide views made objectives and all other views lose their windows](bugs/0.7/views/wide-views-erase-objectives.md)
 
 ## bugs/0.7/windows
@@ -1204,7 +1236,7 @@
 - [Idle logs stop while half of the storage and the voters' quorum are away](bugs/open/half-away-stops-idle-logs.md)
 - [A few heavy sources of spans could lock out the light ones](bugs/open/heavy-exporters-lock-out-light-ones.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bugs/open/hung-thread-holds-batches.md)
-- [A verdict leaves out late events whose window has no result yet](bugs/open/late-events-before-their-result.md)
+- [A rollup leaves out late events whose window has no result yet](bugs/open/late-events-before-their-result.md)
 - [After a crash of all, a log waits for a member that stays away](bugs/open/log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bugs/open/log-waits-for-non-members.md)
 - [After an outage of days, results take minutes to catch up](bugs/open/long-outage-slow-catch-up.md)
@@ -1213,22 +1245,22 @@
 - [Without a quorum of voters, a range that includes a lost window gets 503](bugs/open/lost-range-needs-quorum.md)
 - [A narrow declared view is as late as the widest](bugs/open/narrow-view-waits-for-wide.md)
 - [One old disk beside a voter that was long away can need an operator](bugs/open/old-disk-looks-like-drill.md)
-- [A breakdown lists windows as missing that another source has](bugs/open/one-source-for-a-whole-range.md)
 - [A pause of one voter just as another is lost needs an operator](bugs/open/pause-beside-lost-voter.md)
 - [New ports for all voters could not be rolled out](bugs/open/port-change-strands-voter.md)
-- [A region's change repeats an earlier window's figure](bugs/open/region-change-repeats-figure.md)
 - [Seals and results could use up the reserve](bugs/open/reserve-used-up.md)
 - [Some scenarios pass only with their own random numbers](bugs/open/scenarios-depend-on-their-seed.md)
+- [Shedding spreads when a cluster has little room](bugs/open/shedding-spreads-without-room.md)
 - [When folds become slow on every node, the logs go round once](bugs/open/slow-folds-go-round-once.md)
 - [A small node's limits add up to more than its heap](bugs/open/small-limits-exceed-heap.md)
 - [A node with a small heap refuses ranges that others answer](bugs/open/small-node-refuses-heavy-range.md)
+- [Files from before a client's first greeting go to any cluster](bugs/open/spool-before-greeting-has-no-cluster.md)
+- [A spool's file that is restored from a copy counts again](bugs/open/spool-copy-counts-again.md)
 - [An exporter's stragglers hold windows for some seconds after a fault](bugs/open/stragglers-hold-windows-after-faults.md)
 - [A node that stood still again and again held a window for as long as that went on](bugs/open/stutter-holds-window.md)
 - [The time went back after the voters were suspended](bugs/open/time-leaps-back.md)
 - [One token's holder could stop or displace another's](bugs/open/token-displaces-others.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bugs/open/unknown-region-holds-up-client.md)
 - [Erased founders that the cluster does not reach found another](bugs/open/unreached-founders-refound.md)
-- [Later windows' views wait for a group that stays away](bugs/open/views-wait-for-absent-group.md)
 
 ## bugs/terms
 

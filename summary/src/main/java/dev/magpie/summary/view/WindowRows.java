@@ -25,7 +25,7 @@ public record WindowRows(List<Table> tables, boolean isWhole) {
    */
   public record Table(String name, boolean isFiltered, long events, List<Row> rows) {}
 
-  /** Its failures and latencies are those of the events that it has counted. */
+  /** Its bounds hold whatever the events were that it may have missed. */
   public static final class Row {
     private final String name;
     private final Tally tally;
@@ -57,17 +57,24 @@ public record WindowRows(List<Table> tables, boolean isWhole) {
       return new CountBounds(counted, counted + missed.events());
     }
 
+    /** At least so many. */
     public long failed() {
       return tally.counted().failed();
     }
 
     public Percentile quantile(double q) {
-      return tally.cells.quantile(q, 0);
+      return tally.cells.quantile(q, missed.events());
     }
 
     /** How many took longer than this. */
     public CountBounds countAbove(long limitUs) {
-      return tally.cells.countAbove(limitUs);
+      CountBounds counted = tally.cells.countAbove(limitUs);
+      return new CountBounds(counted.lower(), counted.upper() + missed.events());
+    }
+
+    /** As if it had missed nothing. That is a sample of the row, and proves nothing about it. */
+    public Row counted() {
+      return new Row(name, tally, Weight.ZERO);
     }
 
     public List<Amounts> amounts() {

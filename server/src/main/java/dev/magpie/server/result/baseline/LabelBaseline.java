@@ -172,7 +172,7 @@ public final class LabelBaseline {
       }
       if (quality.teaches() && (usual == own.traffic || !isChanged)) {
         learnShare(own, surge, maySurge, (double) row.events().upper(), (double) base);
-        own.traffic.learn(now, failing, slow);
+        own.traffic.learn(sampleOf(row.counted()), failing, slow);
         boolean isAccepted = failing == Verdict.ACCEPTED || slow == Verdict.ACCEPTED;
         own.newWindows = isAccepted ? 0 : Math.max(0, own.newWindows - 1);
       }
@@ -280,8 +280,9 @@ public final class LabelBaseline {
             .toList());
   }
 
+  /** Events that the row may have missed count as quick successes. */
   private static Sample sampleOf(Row row) {
-    return new Sample(row.events().lower(), row.failed(), 0, 0, row::quantile, row::countAbove);
+    return new Sample(row.events().upper(), row.failed(), 0, 0, row::quantile, row::countAbove);
   }
 
   private static String idOf(String name) {

@@ -7,6 +7,8 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.result.baseline.LabelledTraffic.Payment;
 import dev.magpie.summary.view.Selection;
 import dev.magpie.summary.view.View;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("UnnecessaryLambda")
 class LabelFindingsTest {
@@ -217,6 +220,37 @@ class LabelFindingsTest {
     }
     traffic.mayLackEvents = false;
     assertThat(traffic.next(EVENTS, USUAL)).isEmpty();
+  }
+
+  private static List<Payment> ofShop(String shop, int count, long latencyUs, boolean failed) {
+    Payment payment = new Payment();
+    payment.labels.put("shop", shop);
+    payment.latencyUs = latencyUs;
+    payment.failed = failed;
+    return Collections.nCopies(count, payment);
+  }
+
+  /** The first group has 1,100 busier shops, so it drops the shop's 36 quick successes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFindingsFigureHoldsOfTheEventsThatAGroupHasDropped(boolean fails) {
+    List<Payment> crowded = new ArrayList<>(ofShop("x", 36, 100_000, false));
+    for (int shop = 0; shop < 1100; shop++) {
+      crowded.addAll(ofShop("s" + shop, 40, 100_000, false));
+    }
+    for (int i = 0; i < 8; i++) {
+      assertThat(traffic.next(crowded, ofShop("x", 30, 100_000, false))).isEmpty();
+    }
+    assertThat(traffic.next(crowded, ofShop("x", 30, fails ? 100_000 : 900_000, fails)))
+        .singleElement()
+        .satisfies(
+            found -> {
+              if (fails) {
+                assertThat(found.now()).isBetween(0.3, 30.0 / 66 + 1e-6);
+              } else {
+                assertThat(found.q()).isEqualTo(0.9);
+              }
+            });
   }
 
   @Test

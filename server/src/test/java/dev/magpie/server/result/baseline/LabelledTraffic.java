@@ -6,6 +6,7 @@ import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.view.EventColumns;
 import dev.magpie.summary.view.View;
 import dev.magpie.summary.view.ViewRecorder;
+import dev.magpie.summary.view.ViewSummaries;
 import dev.magpie.summary.view.WindowRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,9 +85,23 @@ final class LabelledTraffic {
     payments.forEach(incident);
     payments.removeIf(payment -> payment.dropped);
     last = payments;
+    return WindowRows.of(summaryOf(payments, itsWindow, 0, 1), itsWindow, views);
+  }
+
+  /** Two groups count the payments, each by itself. */
+  List<Change> next(List<Payment> first, List<Payment> second) {
+    ViewSummaries both =
+        ViewSummaries.merge(
+            List.of(summaryOf(first, ++window, 0, 2), summaryOf(second, window, 1, 2)));
+    baseline.expect(window, first.size() + second.size(), WindowQuality.WHOLE);
+    baseline.observe(window, WindowRows.of(both, window, views));
+    return baseline.findings();
+  }
+
+  private ViewSummaries summaryOf(List<Payment> payments, long itsWindow, int shard, int shards) {
     ViewRecorder recorder = new ViewRecorder(views);
     recorder.add(new Columns(payments));
-    return WindowRows.of(recorder.summarize(itsWindow, ShardSet.of(0), 1), itsWindow, views);
+    return recorder.summarize(itsWindow, ShardSet.of(shard), shards);
   }
 
   private Payment draw() {
