@@ -265,6 +265,7 @@
 - [What the second round on cost gave](measurements/cost-results.md): a measurement. A third less server CPU, and a third fewer bytes.
 - [The summaries beside other libraries, at `644caa0`](measurements/earlier-comparisons.md): a measurement. 68 ns an event, where DataSketches took 98 to 198.
 - [Version 0.4 on real machines](measurements/faults-on-real-machines.md): a measurement. What faults cost on real machines.
+- [The figures of 0.6.0](measurements/figures-of-0-6.md): a measurement. The manual of 0.6.0 gave these, and "this release" is that one.
 - [The first runs with faults on real machines](measurements/first-fault-runs.md): a measurement. It lost nothing in 105 faults, but a third of the takeovers were late.
 - [Magpie 0.2 beside Flink on Kafka](measurements/flink-beside-0-2.md): a measurement. Magpie kept three copies then. A later one is of 0.6.
 - [Magpie 0.6 beside Flink on Kafka](measurements/flink-beside-0-6.md): a measurement.
@@ -307,6 +308,7 @@
 - [Every change in version 0.3.0](reviews/changes-in-0-3.md): a review. Every change, with its new fields and files.
 - [What goes wrong elsewhere](reviews/complaints-about-other-systems.md): a review. Nine kinds of fault, each with the tests that rule it out here.
 - [The last outside checks of 0.5](reviews/last-outside-checks-0-5.md): a review. Their recorded runs, what held, what was seen and not traced, and what was not tried.
+- [An outside check of the promises, after the work on speed](reviews/outside-check-after-the-work-on-speed.md): done. It found three bugs, which are fixed. Nobody from outside has tried the last two fixes, but their scripts no longer show them.
 - [An outside check of the answers of 0.7](reviews/outside-check-of-answers-0-7.md): done. It found five bugs and five small ones in the new bounds, and four checks that had become weaker.
 - [An outside check of the fixes to backup, restore and export](reviews/outside-check-of-backups-0-7.md): a record. A tester who did not write the fixes found four bugs in them, which are fixed. The fixes of those were checked only with its scripts.
 - [An outside check of form 6](reviews/outside-check-of-form-6.md): a review. Five runs with 7.5 million events, under kills, pauses and an upgrade, showed no lost or doubled event, no false bound, and no name in another token's list.
@@ -1166,6 +1168,7 @@
 
 - [A machine was seconds behind, and kept its logs](bugs/0.7/failover/behind-and-unaware.md)
 - [A dead machine's logs went to only three or four heirs](bugs/0.7/failover/heirs-get-too-much.md)
+- [A node never took its logs back while results were slow](bugs/0.7/failover/limit-never-rises-beside-slow-results.md)
 - [During an upgrade, a slow new node gave no logs to nodes of 0.6.0](bugs/0.7/failover/no-taker-among-old-nodes.md)
 - [One rough machine slowed every takeover around it](bugs/0.7/failover/one-rough-machine-slows-takeovers.md)
 

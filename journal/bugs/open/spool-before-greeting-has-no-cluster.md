@@ -1,6 +1,6 @@
 # Files from before a client's first greeting go to any cluster
 
-Status: open. No fix is possible without the client's `cluster`. Those who wrote [the locks](../../decisions/clients/spool-ownership.md) found it by reading.
+Status: open. No complete fix is possible without the client's `cluster`, but narrower ones are left to try. Those who wrote [the locks](../../decisions/clients/spool-ownership.md) found it by reading.
 
 A client that names no cluster, and has not reached one, writes its files under no id. The next client of that source and user sends them, also if it belongs to another cluster. They count once, but in the wrong cluster. No file that was ever sent is affected.
 

@@ -1,6 +1,6 @@
 # A spool's file that is restored from a copy counts again
 
-Status: open. No fix is possible with bounded memory. Those who wrote [the locks](../../decisions/clients/spool-ownership.md) found it by reading.
+Status: open. No complete fix is possible with bounded memory, but one for a copy that comes back within a day is left to try. Those who wrote [the locks](../../decisions/clients/spool-ownership.md) found it by reading.
 
 A `.sent` file has its batch's name, so its copy is a retry, or `unknown` after a day. A `.new` file gets its name only when it is sent. So a copy of it that comes back after it was drained takes a second name, and counts twice.
 
