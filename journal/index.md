@@ -277,6 +277,7 @@
 - [The live heap levels off when the cache of summaries is full](measurements/live-heap-levels-off.md): a measurement. No leak was found. The growth was the cache of stored summaries, which stops at 2% of the heap.
 - [Measuring again after the rules for overload](measurements/measured-again.md): a measurement. No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy.
 - [What the extra work is near the limit](measurements/near-the-limit.md): an early measurement of 0.6.0, from an outside study. Its patches, in near-the-limit, are throw-away proofs.
+- [One host after the work on the tail](measurements/one-host-after-the-work-on-the-tail.md): a measurement. One of the goals on one host is met.
 - [What the network costs on forty machines](measurements/packets-and-bytes.md): a measurement. Mostly for packets, and not for bytes as the entry above guessed. Clients now send 8 bytes an event, and credit no longer exceeds the inbox.
 - [A restored breakdown can have other rows, but its bounds hold](measurements/restored-breakdowns.md): a measurement. The difference that a tester saw was reproduced. Every bound held, on the original and on two restored clusters.
 - [A restored rollup can have another top list, but its bounds hold](measurements/restored-rollup-bounds.md): a measurement. Every bound of four restored rollups held.
