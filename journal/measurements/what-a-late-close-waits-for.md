@@ -56,7 +56,7 @@ The 22 results at 150 M/s took 6.8, 9.7, 10.5, 9.0, 4.0, 2.6, 3.2, 4.1, 2.8, 4.8
 
 This is the same run on the release's code, with its answers replayed.
 
-**The answers were right, and no result came within a second.** This is 0c0eff13. Fourteen of 57 servers and 20 of 60 senders were unfit, so 40 senders made the load. [The benchmark's page](../../docs/benchmarks/scaling.md#a-rising-rate) has each result: 1.2 to 11.0 s, and 5.7 s at the median.
+**The answers were right, and no result came within a second.** This is 0c0eff13. Fourteen of 57 servers and 20 of 60 senders were unfit, so 40 senders made the load. [The figures of 0.6.0](figures-of-0-6.md#on-forty-machines) have each result: 1.2 to 11.0 s, and 5.7 s at the median.
 All eight checks passed over 37.5 billion events, including the marks.
 
 - The hosts took 0.3 to 0.5 cores of a mean server, twice as much as in the first run. The two windows before any fault were already 4 and 6 s late. Nodes shed 95 times, and 323 logs moved.
